@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::doors::Doors;
 use super::signing::PastSigner;
+use crate::policy::Policy;
 use crate::source::{Error, Source, read};
 
 const FORMAT: u32 = 1;
@@ -58,6 +59,19 @@ impl Ids {
             ids @ Self { format: FORMAT, .. } => Ok(Some(ids)),
             Self { format, .. } => {
                 Err(source.error(None, format!("format {format} needs a later release of neap")))
+            }
+        }
+    }
+
+    /// Takes the ids in the fleet's last policy, which may have outlived this file or its latest version.
+    pub fn recall(&mut self, policy: &Policy) {
+        let members = policy.nodes.iter().map(|(id, it)| (id, &it.name));
+        members.clone().for_each(|(id, name)| _ = self.seen.entry(name.clone()).or_insert(id.0));
+        for (id, name) in members.chain(&policy.revoked_ids).filter(|it| !it.1.is_empty()) {
+            if let Some(id) = NonZeroU16::new(id.0)
+                && *self.ids.entry(name.clone()).or_insert(id) != id
+            {
+                self.former.entry(name.clone()).or_default().insert(id);
             }
         }
     }

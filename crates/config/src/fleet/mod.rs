@@ -150,6 +150,7 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
     ids.seen = present.iter().map(|(name, old)| (name.clone(), old.id)).collect();
     let policy_file = out.join(POLICY_FILE);
     let last = policy_file.symlink_metadata().is_ok().then(|| Policy::load(&policy_file)).transpose();
+    last.iter().flatten().for_each(|last| ids.recall(last));
     let source = Source { file: inventory, text: &text };
     let peers = |old: &Marked| Some((old.id, Config::parse(out, &old.text).ok()?.peers));
     let files = || present.values().filter_map(peers).collect();

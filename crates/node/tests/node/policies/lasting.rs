@@ -358,3 +358,36 @@ fn its_old_key_is_revoked_though_the_ids_file_was_lost() {
     fleet.signing += "\nrevoked_ids = [3]";
     assert_eq!(Vec::from_iter(fleet.write().revoked_keys.iter().map(ToString::to_string)), [stolen]);
 }
+
+#[test]
+fn the_policy_alone_keeps_the_nodes_ids() {
+    let mut fleet = Fleet::new(4, &[(1, 2), (1, 3), (1, 4)], true);
+    fleet.inventory = fleet.inventory.replace("id = 2\n", "id = 7\n");
+    fleet.write();
+    fleet.inventory =
+        String::from_iter(fleet.inventory.split_inclusive('\n').filter(|it| !it.starts_with("id =")));
+    fleet.set(3, "revoked = true");
+    // The second time, the policy lists node 3 only as revoked.
+    for _ in 0..2 {
+        fs::remove_file(fleet.path("fleet.toml.ids")).unwrap();
+        (1..=4).for_each(|node| _ = fs::remove_file(fleet.path(&format!("out/node{node}.toml"))));
+        let policy = fleet.write();
+        let ids = Vec::from_iter(policy.nodes.iter().map(|(id, it)| (id.0, &*it.name)));
+        assert_eq!(ids, [(1, "node1"), (4, "node4"), (7, "node2")]);
+        assert_eq!(Vec::from_iter(policy.revoked_ids.keys().map(|it| it.0)), [3]);
+    }
+}
+
+#[test]
+fn an_ids_file_that_is_older_than_the_policy_renumbers_no_node() {
+    let mut fleet = Fleet::new(2, &[(1, 2)], true);
+    fleet.write();
+    let old = fs::read(fleet.path("fleet.toml.ids")).unwrap();
+    fleet.inventory = fleet.inventory.replace("id = 2\n", "id = 7\n");
+    fleet.write();
+    fleet.unset("id = 7\n");
+    fs::write(fleet.path("fleet.toml.ids"), old).unwrap();
+    fs::remove_file(fleet.path("out/node2.toml")).unwrap();
+    let error = fleet.plan().err().expect("node 2 gets its former id");
+    assert!(error.contains("has the id 7 in --out and 2 in the ids file"), "{error}");
+}
