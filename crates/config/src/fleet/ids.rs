@@ -81,6 +81,11 @@ impl Ids {
         format!("# The ids that `neap fleet` has given out. Keep this file with the inventory.\n{body}")
     }
 
+    /// Whether others have been given their ids before this node.
+    pub fn is_newcomer(&self, name: &str) -> bool {
+        !self.ids.is_empty() && !self.ids.contains_key(name)
+    }
+
     pub fn has_given(&self, name: &str, id: u16) -> bool {
         self.ids
             .get(name)

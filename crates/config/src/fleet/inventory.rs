@@ -341,7 +341,15 @@ impl Source<'_> {
         }
         let wish = |node: &'a Node| {
             let id = node.id.as_ref().map(|id| self.check("node.id", id, within(1..=u16::MAX)));
-            Ok((node.name.get_ref().trim(), id.transpose()?))
+            let name = node.name.get_ref().trim();
+            // After a renaming, the id that it runs by would stay valid.
+            self.check("node", &node.name, |_| {
+                match node.revoked && id.is_none() && ids.is_newcomer(name) {
+                    true => Err("is revoked, but would get a new id; give it the `id` that it had".into()),
+                    false => Ok(()),
+                }
+            })?;
+            Ok((name, id.transpose()?))
         };
         let wishes = inventory.node.iter().map(wish).collect::<Result<Vec<_>, _>>()?;
         let ids = ids

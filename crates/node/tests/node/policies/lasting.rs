@@ -391,3 +391,28 @@ fn an_ids_file_that_is_older_than_the_policy_renumbers_no_node() {
     let error = fleet.plan().err().expect("node 2 gets its former id");
     assert!(error.contains("has the id 7 in --out and 2 in the ids file"), "{error}");
 }
+
+#[test]
+fn a_node_that_is_renamed_as_it_is_revoked_gets_no_new_id() {
+    for lost in [&[][..], &["fleet.toml.ids"], &["out/fleet.policy"]] {
+        let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], false);
+        lost.iter().for_each(|file| fs::remove_file(fleet.path(file)).unwrap());
+        fleet.inventory = fleet.inventory.replace("node3", "stolen").replace("id = 3\n", "revoked = true\n");
+        fleet.signing += "\nversion = 2";
+        let error = fleet.plan().err().expect("an id that no node has is revoked");
+        assert!(error.contains("give it the `id` that it had"), "{error}");
+        fleet.set(3, "id = 3");
+        assert!(stays_out(fleet), "{lost:?}");
+    }
+}
+
+#[test]
+fn one_that_keeps_its_name_needs_no_id_whichever_file_is_lost() {
+    for lost in ["fleet.toml.ids", "out/fleet.policy"] {
+        let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], false);
+        fs::remove_file(fleet.path(lost)).unwrap();
+        fleet.inventory = fleet.inventory.replace("id = 3\n", "revoked = true\n");
+        fleet.signing += "\nversion = 2";
+        assert!(stays_out(fleet), "{lost}");
+    }
+}
