@@ -39,6 +39,7 @@ impl Config {
             peers,
             policy_keys,
             policy: _,
+            carried: _,
             version: _,
         } = self;
         let fixed = [

@@ -78,6 +78,8 @@ pub struct Config {
     pub policy_keys: Vec<Signer>,
     /// The policy that [`Settings`](crate::Settings) has worked into the other fields.
     pub policy: Option<Arc<Policy>>,
+    /// The networks that have left the node's file, and that it announces only until its first policy comes.
+    pub carried: Vec<IpNet>,
     /// The [version](Self::version_of) of the file that this was loaded from.
     pub version: u32,
 }

@@ -242,6 +242,7 @@ impl Source<'_> {
             device,
             policy_keys,
             policy: None,
+            carried: Vec::new(),
             version: 0,
         };
         if config.follows_policy() && config.state_dir.is_none() {

@@ -43,6 +43,7 @@ impl Settings {
         config.add_classes(&running.classes);
         if file.announce.is_empty() && file.announce_via_default.is_empty() {
             config.add_networks(&running.announce, &running.announce_via_default);
+            config.carried = [&config.announce[..], &config.announce_via_default].concat();
         }
         Self { file, in_force: config.into() }
     }

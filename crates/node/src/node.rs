@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use neap_api::control::errand::Errand;
+use neap_api::control::errand::{Carried, Errand};
 use neap_api::control::{Answer, PeerState, Reloaded, Request};
 use neap_config::Config;
 use neap_core::wire::Pause;
@@ -602,6 +602,7 @@ impl Node {
             Errand::Distrust => Answer::Distrust(self.view().distrust()),
             Errand::Replies => Answer::Replies(self.view().replies(now)),
             Errand::Policy => Answer::PolicyStatus(self.policies.status(now, &self.peers)),
+            Errand::Carried => Answer::Carried(Carried { networks: self.cx.config.carried.clone() }),
             Errand::Underlay => Answer::Underlay(self.view().underlay()),
             Errand::Wrapped => self.view().wrapped(now).map_or_else(Answer::refused, Answer::Wrapped),
             Errand::Tenants { digest, from } => {

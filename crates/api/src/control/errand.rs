@@ -53,6 +53,8 @@ pub enum Errand {
     Suspects,
     /// Answered with a [`PolicyStatus`](super::policy::PolicyStatus) or `null`, but refused by 0.3.0.
     Policy,
+    /// Answered with a [`Carried`], but refused by 0.4.0.
+    Carried,
     /// Answered with an [`Underlay`], but refused by 0.3.0.
     Underlay,
     /// The VXLAN and Geneve flows that enter at the node with a tenant's address and a VNI in no tenant.
@@ -69,6 +71,12 @@ pub enum Errand {
 pub struct TextPart {
     pub text: String,
     pub is_last: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Carried {
+    /// Those that the node announces only until its first policy comes.
+    pub networks: Vec<IpNet>,
 }
 
 /// Where the sources that a node accepts differ from what the others announce.

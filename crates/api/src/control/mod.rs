@@ -411,6 +411,7 @@ pub enum Answer {
     Known(Vec<u16>),
     Suspects(Vec<errand::Suspect>),
     Distrust(errand::Distrust),
+    Carried(errand::Carried),
     Underlay(errand::Underlay),
     Wrapped(Vec<errand::Wrapped>),
     Tenants(errand::TextPart),

@@ -183,7 +183,11 @@ fn survey(daemon: &dyn Daemon, policy: &Policy) -> anyhow::Result<Survey> {
         .iter()
         .flat_map(|it| cut_off_by_conflict(daemon, &map, &hex(it.digest), end).conflicting)
         .collect();
-    Ok(Survey { status, routes, map, held, conflicting })
+    let mut survey = Survey { status, routes, map, held, conflicting, carried: BTreeSet::new() };
+    if survey.held.is_none() {
+        survey.ask_what_is_carried(daemon, policy);
+    }
+    Ok(survey)
 }
 
 /// Each has its own option, since revoking a live node needs `--force`, and must not let another back in unnoticed.

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
+use neap_api::control::errand::{Carried, Errand};
 use neap_api::control::policy::{NO_POLICY_YET, hex};
 use neap_api::control::tenants::digest_text;
-use neap_api::control::{Route, Status};
+use neap_api::control::{self, Daemon, Route, Status};
 use neap_api::map::{FleetMap, Node, NodeState};
 use neap_api::text::Plain;
 use neap_config::policy::Policy;
@@ -23,6 +24,8 @@ pub struct Survey {
     pub held: Option<Policy>,
     /// The nodes that are cut off because they hold another of that version. A later one would still reach them.
     pub conflicting: BTreeSet<u16>,
+    /// Nodes, each with a network that it announces only until its first policy comes.
+    pub carried: BTreeSet<(u16, IpNet)>,
 }
 
 /// A prefix that a live node announces.
@@ -91,6 +94,20 @@ impl Survey {
         taken.filter_map(|it| Some((it.prefix, it.id, keepers.get(&it.prefix)?.clone()))).collect()
     }
 
+    /// A network that a first policy allows and does not list may be in its node's own file, or have left that.
+    pub fn ask_what_is_carried(&mut self, daemon: &dyn Daemon, new: &Policy) {
+        let listed = BTreeSet::from_iter(new.prefixes().map(|(member, prefix)| (&member.name, prefix)));
+        let announced = self.announced(new, |_| true);
+        let unlisted = announced.iter().filter(|it| it.is_kept && !listed.contains(&(it.name, it.prefix)));
+        let nodes = Vec::from_iter(BTreeSet::from_iter(unlisted.map(|it| it.id)));
+        let ask = |&node: &u16| {
+            let Carried { networks } =
+                control::ask_node(daemon, Some(node), Errand::Carried).unwrap_or_default();
+            Vec::from_iter(networks.into_iter().map(|it| (node, it)))
+        };
+        self.carried = control::for_each(daemon, &nodes, ask).into_iter().flatten().collect();
+    }
+
     /// A first policy parts nothing if the daemon has those tenants already, from its former file, or carries no
     /// traffic until it has a policy.
     fn may_be_parted_by(&self, tenants: &[Tenant]) -> bool {
@@ -138,7 +155,9 @@ impl Survey {
                     .map(|prefix| (route.id, &route.name, prefix))
             });
         let judge = |(id, name, &prefix)| {
-            let is_taken = held.is_some_and(|it| gives(it, id, prefix)) && !gives(new, id, prefix);
+            let was_given =
+                held.is_some_and(|it| gives(it, id, prefix)) || self.carried.contains(&(id, prefix));
+            let is_taken = was_given && !gives(new, id, prefix);
             Announced { id, name, prefix, is_kept: new.origins.allow(NodeId(id), prefix) && !is_taken }
         };
         own.prefixes.iter().map(|prefix| (own.id, &own.name, prefix)).chain(theirs).map(judge).collect()

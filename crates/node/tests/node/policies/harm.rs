@@ -151,6 +151,31 @@ fn giving_a_tenant_a_vni_that_another_is_using_must_be_meant() {
 }
 
 #[test]
+fn a_first_policy_that_lacks_a_network_which_has_left_a_nodes_file_must_be_meant() {
+    for stays_in_the_file in [false, true] {
+        let (mut fleet, line) = (Fleet::new(2, &[(1, 2)], false), "announce = ['10.1.0.0/24']");
+        (1..=2).for_each(|node| fleet.trust(node, None));
+        fleet.network.configure(2, line);
+        fleet.network.start_all();
+        if !stays_in_the_file {
+            fleet.network[2].config = fleet.network[2].config.replace(line, "");
+        }
+        for node in 1..=2 {
+            fleet.trust(node, Some("a"));
+            fleet.network.reload(node);
+        }
+        fleet.set(2, "may_announce = ['10.1.0.0/16']");
+        for node in 1..=2 {
+            let hazards = fleet.apply_on(node, "--check").hazards.concat();
+            assert_eq!(hazards.contains("10.1.0.0/24 is live at node2"), !stays_in_the_file, "{hazards}");
+        }
+        fleet.set(2, if stays_in_the_file { "" } else { LAN });
+        fleet.applied("");
+        assert_eq!(fleet.network.server_of(1, "10.1.0.7"), 2);
+    }
+}
+
+#[test]
 fn a_revocation_that_no_node_has_needs_no_lifting() {
     let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
     fleet.set(3, "revoked = true");
