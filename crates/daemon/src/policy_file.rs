@@ -28,8 +28,7 @@ pub fn settings(file: Config) -> Settings {
     let provided = dir.as_ref().map(|dir| dir.join(fleet::POLICY_FILE));
     let provided = read(provided.filter(|it| it.is_file() && fs::read_to_string(it).ok() != text));
     // A node with a new id must not forget the revocations that it had under the old one.
-    let is_policy = |name: &str| name.strip_prefix("policy-").is_some_and(|id| id.parse::<u16>().is_ok());
-    let former = dir.iter().flat_map(|dir| disk::newest_first(dir, is_policy)).map(Some);
+    let former = dir.iter().flat_map(|dir| disk::newest_first(dir, is_stored)).map(Some);
     let former: Vec<_> = former.filter(|it| *it != file.policy_path()).filter_map(read).collect();
     former.into_iter().chain(provided).fold(Settings::new(file, stored), |settings, policy| {
         let name = format!("{policy:?}");
@@ -38,12 +37,21 @@ pub fn settings(file: Config) -> Settings {
     })
 }
 
+fn is_stored(name: &str) -> bool {
+    name.strip_prefix("policy-").is_some_and(|id| id.parse::<u16>().is_ok())
+}
+
 /// Renames a policy whose place the node's file has taken, so that later files are no longer compared with it.
+/// Every other that a start would adopt goes first, as it could outrank a policy that the fleet takes up later.
 pub fn set_aside_if_dropped(config: &Config) {
-    let Some(path) = config.dropped_policy() else { return };
-    match fs::rename(&path, path.with_added_extension("dropped")) {
-        Ok(()) => tracing::info!("no longer following a policy, as the configuration has no policy_keys"),
-        Err(error) => tracing::warn!("cannot set {} aside: {error}", path.display()),
+    let Some((own, dir)) = config.dropped_policy().zip(config.state_dir.as_ref()) else { return };
+    tracing::info!("no longer following a policy, as the configuration has no policy_keys");
+    let mut files = disk::newest_first(dir, |name| is_stored(name) || name == fleet::POLICY_FILE);
+    files.sort_by_key(|it| *it == own);
+    for path in files {
+        if let Err(error) = fs::rename(&path, path.with_added_extension("dropped")) {
+            tracing::warn!("cannot set {} aside: {error}", path.display());
+        }
     }
 }
 

@@ -176,6 +176,38 @@ fn tenants_stay_apart_when_the_policy_is_dropped() {
     assert!(crosses(&mut world));
 }
 
+#[test]
+fn no_file_of_a_dropped_policy_comes_back_when_another_is_taken_up() {
+    let _turn = together();
+    let mut world = World::new(2, &[(1, 2)]);
+    world.plug(1, 2);
+    let run = |world: &mut World| {
+        (1..=2).for_each(|node| world.start(node));
+        world.converge();
+    };
+    let version = |world: &World| world.status(1).unwrap().policy.unwrap().version;
+    deploy(&world, true, "");
+    deploy(&world, true, "may_announce = ['10.1.0.0/16']");
+    run(&mut world);
+    assert_eq!(version(&world), 2);
+    let stored = |node| world.path(node, &format!("state/policy-{node}"));
+    world.until("it is stored", || (1..=2).all(|node| stored(node).exists()));
+    // The node once had another id.
+    fs::copy(stored(1), world.path(1, "state/policy-7")).unwrap();
+    let following = [1, 2].map(|node| world.read(node, "toml"));
+
+    (1..=2).for_each(|node| world.crash(node));
+    deploy(&world, false, "");
+    run(&mut world);
+    for (node, text) in (1..=2).zip(following) {
+        world.crash(node);
+        fs::write(world.path(node, "toml"), text).unwrap();
+    }
+    world.start(1);
+    world.until("it answers", || world.status(1).is_some());
+    assert_eq!(version(&world), 0);
+}
+
 /// Two neighbours with a policy, whose tunnel is VXLAN between 172.16.1.1 and 172.16.2.1 by their default routes.
 /// A second policy has been written, which gives node 2 a network around both.
 fn about_to_announce_the_underlay() -> (World, String) {
