@@ -184,7 +184,12 @@ impl Node {
             Input::KeyWorkDone(done) => self.peers.finish_key_work(&mut self.cx, now, &self.prefixes, done),
             Input::Request(client, request) => self.requests.push((client, request)),
             Input::Host(host) => self.set_host(now, *host),
-            Input::Facts(facts) => self.host.update(*facts),
+            Input::Facts(facts) => {
+                // The count begins anew when the seal is written again.
+                let count = facts.faults.seal_drops;
+                self.records.add_seal_drops(count.checked_sub(self.host.faults.seal_drops).unwrap_or(count));
+                self.host.update(*facts);
+            }
             Input::UnreadSince(since) => self.cx.router.set_unread_since(since),
             Input::Saved => self.cx.out.is_saving = false,
             Input::HistoryAnswer(id, answer) => tell(&mut self.cx, now, Asker::Node(id), answer),

@@ -31,6 +31,8 @@ pub struct Gauges {
     through_device: u64,
     /// The device outlives a daemon, so its count is `None` until it has been read once.
     pub device_drops: Option<u64>,
+    /// The sum of what the kernel has reported.
+    pub seal_drops: u64,
     other_drops: u64,
     /// Why packets may have fared worse in the device than their stamps show.
     pub troubles: BTreeSet<Reason>,
@@ -103,6 +105,7 @@ impl Gauges {
             tunnels: BTreeMap::new(),
             through_device: 0,
             device_drops,
+            seal_drops: 0,
             other_drops: 0,
             troubles: BTreeSet::new(),
         }
@@ -184,7 +187,7 @@ impl Gauges {
 
     fn read_host(&mut self, seen: Observed<'_>, carries_traffic: bool, is_drained: bool) -> HostReading {
         let totals = seen.plane.totals.read();
-        let other_drops = seen.plane.socket_drops() + harmful_drops(&totals);
+        let other_drops = seen.plane.socket_drops() + harmful_drops(&totals) + self.seal_drops;
         let mut dropped = other_drops.saturating_sub(std::mem::replace(&mut self.other_drops, other_drops));
         // The device drops nothing unless it is in use, so an idle node reads no file.
         let through_device =

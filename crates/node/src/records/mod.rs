@@ -148,6 +148,10 @@ impl Records {
         std::mem::take(&mut self.gauges.troubles)
     }
 
+    pub fn add_seal_drops(&mut self, packets: u64) {
+        self.gauges.seal_drops += packets;
+    }
+
     pub fn device_drops(&self) -> Option<u64> {
         self.gauges.device_drops
     }
