@@ -148,8 +148,10 @@ impl Records {
         std::mem::take(&mut self.gauges.troubles)
     }
 
+    /// Nothing tells which site they were for.
     pub fn add_seal_drops(&mut self, packets: u64) {
         self.gauges.seal_drops += packets;
+        self.gauges.troubles.extend((packets > 0).then_some(Reason::Refused));
     }
 
     pub fn device_drops(&self) -> Option<u64> {

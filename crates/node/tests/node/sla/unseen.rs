@@ -370,3 +370,17 @@ fn an_address_keeps_its_figures_when_its_network_is_forgotten_or_has_long_been_g
         assert!(told > 0 && told == lost(&network, game), "{told} are told");
     }
 }
+
+#[test]
+fn packets_that_the_senders_seal_stops_give_no_figure_that_is_too_low() {
+    let (mut network, game) = line();
+    network.run_for(Span::secs(5));
+    // The daemon sees none of them, and learns only their number.
+    network[game].next = network.now + Span::secs(20);
+    network.run_for(Span::secs(20));
+    let faults = neap_host::Faults { seal_drops: 1000, ..Default::default() };
+    network.give(1, neap_node::Input::Facts(neap_host::Facts { faults, ..Default::default() }.into()));
+    network.run_for(Span::secs(5));
+    let (row, lacking) = finish(&mut network, game);
+    assert_eq!((row.loss, row.longest_gap_ms, lacking), (None, None, vec![Reason::Refused]));
+}
