@@ -104,6 +104,8 @@ pub fn follow(
         );
     }
     if let Some(since) = query.since.filter(|&since| since > Timestamp::now()) {
+        // The nodes have answered with what stands now, which may have ended by then.
+        journey.along.clear();
         journey.gaps =
             vec![format!("{} has not come yet; check the date and the zone.", since.strftime("%F %T UTC"))];
     }

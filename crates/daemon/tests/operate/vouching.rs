@@ -224,3 +224,15 @@ fn a_time_that_has_not_come_gets_no_all_clear() {
         .neap(1, &format!("history {SERVICE} --at {}", Timestamp::now() + SignedDuration::from_hours(2)));
     assert!(answer.contains("is incomplete") && answer.contains("has not come yet"), "{answer}");
 }
+
+#[test]
+fn a_trouble_that_stands_now_is_not_blamed_for_a_time_that_has_not_come() {
+    let _together = together();
+    let world = network();
+    let since = Timestamp::now();
+    world.neap(2, "drain to3 --force --wait 0");
+    world.until("it is told", || blames_drain(&journey(&world, &format!("--since {since}"))));
+    let later = journey(&world, &format!("--at {}", Timestamp::now() + SignedDuration::from_hours(2)));
+    assert!(!blames_drain(&later), "the drain is blamed");
+    assert!(later.gaps.iter().any(|it| it.contains("has not come yet")), "{:?}", later.gaps);
+}
