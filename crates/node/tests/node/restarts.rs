@@ -247,6 +247,50 @@ fn a_restart_loses_nothing_of_a_connection_to_the_nodes_anycast_address() {
     assert_eq!(lost_by_restart_of(&mut network, 2, &streams), 0);
 }
 
+/// Node 1 begins a new flow to the anycast address with each datagram. They are expected at node 3.
+fn new_anycast_flows(network: &mut Network) -> StreamId {
+    let stream = network.stream_to(1, 3, ANYCAST[0]);
+    (network[stream].every, network[stream].call_length) = (Span::millis(10), 1);
+    network.run_for(Span::secs(10));
+    stream
+}
+
+#[test]
+#[should_panic(expected = "known issue: the first node that is back gets new flows")]
+fn a_stall_of_the_sender_sends_no_new_flow_to_a_drained_node() {
+    let mut network = anycast_pair();
+    [2, 3].into_iter().for_each(|node| join(&mut network, node));
+    network.drain(2, None);
+    network.until("node 3 is chosen", |it| it.server_of(1, ANYCAST[0]) == 3);
+    let stream = new_anycast_flows(&mut network);
+    let at_drained = |network: &Network| network[stream].arrived.values().filter(|it| it.node == 2).count();
+    assert_eq!((at_drained(&network), network[stream].arrived.len() > 900), (0, true));
+    for stall_ms in (1000..3000).step_by(200) {
+        network.stall(1, Span::millis(stall_ms));
+        network.run_for(Span::secs(10));
+    }
+    assert_eq!(at_drained(&network), 0, "known issue: the first node that is back gets new flows");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new daemon awaits the last one's anycast node")]
+fn new_anycast_flows_do_not_wait_for_a_node_that_dies_in_their_senders_restart() {
+    let mut network = anycast_pair();
+    network.keep_state(1);
+    [2, 3].into_iter().for_each(|node| join(&mut network, node));
+    let stream = new_anycast_flows(&mut network);
+    network.stop(1);
+    network.crash(2);
+    network.start(1);
+    let first = network[stream].sent.len();
+    network.run_for(Span::secs(10));
+    let wait = network[stream].arrived_since(first).map(|it| it.delay).max().unwrap();
+    assert!(
+        wait < Span::millis(500),
+        "known issue: a new daemon awaits the last one's anycast node: {wait:?}"
+    );
+}
+
 #[test]
 fn a_restart_of_one_anycast_node_delays_no_connection_to_another() {
     let mut network = anycast_pair();
