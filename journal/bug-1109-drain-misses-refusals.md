@@ -11,3 +11,5 @@
 **Tests.** `but_it_is_for_a_trickle_that_only_the_other_gateway_refuses`, which failed before, and `a_check_finds_that_the_other_gateway_takes_the_destination_for_a_third_nodes`.
 
 **Cost.** Up to twelve more errands in a check. The sample has at most 36 pairs of addresses, of the heaviest senders.
+
+**Left.** `a_check_finds_a_third_nodes_destination_among_many_heavier_ones` and `a_refused_trickle_undoes_a_drain_though_its_class_was_losing_packets` are expected to fail.

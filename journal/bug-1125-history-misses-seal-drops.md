@@ -8,6 +8,6 @@
 
 **Fix.** The reading has those too.
 
-**Test.** `each_packet_that_the_seal_stops_is_a_drop_of_its_host`. The tester's script passes.
+**Test.** `each_packet_that_the_seal_stops_is_a_drop_of_its_host`, which fails without the fix. The tester's script passes.
 
 **Cost.** The kernel's count is read every 5 s, so these drops are dated up to 5 s late. Stray packets that the seal stops are a trouble too, as a guard's are.

@@ -8,6 +8,6 @@
 
 **Fix.** A minute in which that count rises is lacking as `refused`, for all sites.
 
-**Test.** `packets_that_the_senders_seal_stops_give_no_figure_that_is_too_low`, which failed before.
+**Test.** `packets_that_the_senders_seal_stops_give_no_figure_that_is_too_low`, which failed before. The tester's script passes.
 
 **Cost.** The count has no destination, so any program that keeps running into the seal makes every site's loss a range. The count is read every 5 s, so a stop in a minute's last seconds can mark only the next.

@@ -20,4 +20,6 @@
 
 **A wrong turn.** The first fix let a rise turn with up to half of its queue still standing, which would have hidden more real queues. It now allows an eighth.
 
-**A later search** in virtual time did not repeat what is left. It lengthened a tunnel by 40 ms under three loads, while either end stood still for 5 to 150 ms at a time. None of its 90 runs recorded an overload, so no test shows it.
+**A later search** in virtual time did not repeat what is left. It lengthened a tunnel by 40 ms under three loads, while either end stood still for 5 to 150 ms at a time. None of its 90 runs recorded an overload, and nor did 150 more with stalls of up to 0.6 s.
+
+A path that grows by 200 ms in small steps, over a second, is recorded as an overload even without stalls. While it grows, its timestamps are those of a filling queue. `a_path_that_grows_longer_is_no_overload` shows that, and is expected to fail. Whether the starved host met the same cause is not known.

@@ -10,7 +10,7 @@
 
 A first fix had the ingress and the egress keep fingerprints. It left the tunnel's own loss wrong, and [failed beside a sender that repeats](bug-936-senders-repeats-hide-loss.md). A number on every datagram would need no fingerprints, but full-size packets have no room for it over WireGuard. My first fingerprint lacked the length, and took the number 0 for a packet's own last zeros.
 
-**Left.** It needs this release at both ends of the tunnel. A repeat that comes many hundreds of datagrams late is missed, and so are those of acknowledgements and filler.
+**Left.** It needs this release at both ends of the tunnel. A repeat that comes many hundreds of datagrams late is missed, and so are those of acknowledgements and filler. `a_tunnel_to_the_last_release_that_repeats_packets_has_its_loss_measured` and `so_has_one_that_repeats_them_very_late` are expected to fail.
 
 **Tests.** `node/tests/node/sla/repeats.rs`. `repeated_packets_hide_no_loss` and `a_tunnel_that_repeats_packets_has_its_loss_measured` failed before.
 

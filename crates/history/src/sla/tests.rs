@@ -212,3 +212,25 @@ fn a_minute_without_a_daemon_makes_the_loss_of_an_hour_unknown_and_not_that_of_t
     assert_eq!(rows.each_ref().map(|it| it.loss), [Some(0.0), None, Some(0.0)]);
     assert_eq!(rows.map(|it| it.longest_gap_ms), [Some(0.0), None, None]);
 }
+
+/// 0.4.0 marked such a minute, and did not count the packets that had no report.
+#[test]
+#[should_panic(expected = "known issue: the packets before a restart of 0.4.0 pass for counted")]
+fn a_minute_in_which_the_last_release_restarted_proves_no_loss() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    run(&store, 0..9);
+    let mut record = records(include_bytes!("version-1.minutes")).nth(7).unwrap();
+    record.totals.lack("lon", Reason::Restart, record.minute);
+    let body = miniz_oxide::deflate::compress_to_vec(&postcard::to_stdvec(&record).unwrap(), 3);
+    let [length, checksum] = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
+    let frame = [&b"NSLA\x01"[..], &length, &checksum, &body].concat();
+    fs::write(store.files.as_ref().unwrap().minutes(HOUR), frame).unwrap();
+    let Sla { rows, lacking, .. } = ask(&store, 7..8);
+    assert_eq!((rows[0].packets, lacking[0].reason), (100, Reason::Restart));
+    assert_ne!(
+        rows[0].most_loss,
+        Some(0.0),
+        "known issue: the packets before a restart of 0.4.0 pass for counted"
+    );
+}

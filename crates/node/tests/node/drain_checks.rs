@@ -572,8 +572,8 @@ fn but_it_is_for_a_trickle_that_only_the_other_gateway_refuses() {
     }
 }
 
-#[test]
-fn a_check_finds_that_the_other_gateway_takes_the_destination_for_a_third_nodes() {
+/// The exits are 2 and 3. Only node 3 takes the stream's destination for node 4's.
+fn beside_an_exit_that_knows_a_third_node() -> Network {
     let mut network = Network::new(4, &[(1, 2), (3, 4)]);
     network.plug_delayed(&[(1, 3, 5)]);
     [2, 3].into_iter().for_each(|node| network.configure(node, "announce = ['0.0.0.0/0']"));
@@ -586,6 +586,12 @@ fn a_check_finds_that_the_other_gateway_takes_the_destination_for_a_third_nodes(
     let stream = network.stream_to(1, 2, "20.7.0.1");
     network.run_for(Span::secs(10));
     assert_eq!(network.lost(&[stream]), 0);
+    network
+}
+
+#[test]
+fn a_check_finds_that_the_other_gateway_takes_the_destination_for_a_third_nodes() {
+    let mut network = beside_an_exit_that_knows_a_third_node();
     network.refused(2, "drain --check", "node3 would refuse what node1 sends from 10.9.0.1 to 20.7.0.1");
 }
 
@@ -640,4 +646,35 @@ fn a_sole_relay_that_has_just_started_does_not_pass_for_an_idle_one() {
             network.refused(2, command, "has no other way");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a refused trickle hides in older losses")]
+fn a_refused_trickle_undoes_a_drain_though_its_class_was_losing_packets() {
+    let (mut network, stream) = with_accepted_traffic(false);
+    let trickle_from = |network: &mut Network, source: [u8; 4]| {
+        let trickle = network.stream_to(1, 2, "10.7.0.1");
+        (network[trickle].source, network[trickle].every) = (source.into(), network[stream].every * 200);
+    };
+    trickle_from(&mut network, [172, 16, 0, 1]);
+    network.run_for(Span::secs(20));
+    let drain = network.spawn_neap(2, "drain");
+    network.until("it is drained", |network| network.status(2).drained);
+    trickle_from(&mut network, [10, 1, 0, 1]);
+    let error = network.finish(drain).expect_err("known issue: a refused trickle hides in older losses");
+    assert!(error.contains("has been undone"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a check only samples the destinations")]
+fn a_check_finds_a_third_nodes_destination_among_many_heavier_ones() {
+    let mut network = beside_an_exit_that_knows_a_third_node();
+    for host in 1..=50 {
+        network.load(1, 2, &format!("20.8.0.{host}"), 1, 1.0);
+    }
+    network.run_for(Span::secs(10));
+    // A check that says that it does not know is right too.
+    let outcome = network.try_neap(2, "drain --check");
+    let is_told = outcome.is_err_and(|it| it.contains("refuse"));
+    assert!(is_told, "known issue: a check only samples the destinations");
 }

@@ -150,21 +150,27 @@ fn giving_a_tenant_a_vni_that_another_is_using_must_be_meant() {
     }
 }
 
+/// Both nodes have been reloaded for a first policy, which allows node 2's LAN and does not list it.
+fn taking_up_a_policy(stays_in_the_file: bool) -> Fleet {
+    let (mut fleet, line) = (Fleet::new(2, &[(1, 2)], false), "announce = ['10.1.0.0/24']");
+    (1..=2).for_each(|node| fleet.trust(node, None));
+    fleet.network.configure(2, line);
+    fleet.network.start_all();
+    if !stays_in_the_file {
+        fleet.network[2].config = fleet.network[2].config.replace(line, "");
+    }
+    for node in 1..=2 {
+        fleet.trust(node, Some("a"));
+        fleet.network.reload(node);
+    }
+    fleet.set(2, "may_announce = ['10.1.0.0/16']");
+    fleet
+}
+
 #[test]
 fn a_first_policy_that_lacks_a_network_which_has_left_a_nodes_file_must_be_meant() {
     for stays_in_the_file in [false, true] {
-        let (mut fleet, line) = (Fleet::new(2, &[(1, 2)], false), "announce = ['10.1.0.0/24']");
-        (1..=2).for_each(|node| fleet.trust(node, None));
-        fleet.network.configure(2, line);
-        fleet.network.start_all();
-        if !stays_in_the_file {
-            fleet.network[2].config = fleet.network[2].config.replace(line, "");
-        }
-        for node in 1..=2 {
-            fleet.trust(node, Some("a"));
-            fleet.network.reload(node);
-        }
-        fleet.set(2, "may_announce = ['10.1.0.0/16']");
+        let mut fleet = taking_up_a_policy(stays_in_the_file);
         for node in 1..=2 {
             let hazards = fleet.apply_on(node, "--check").hazards.concat();
             assert_eq!(hazards.contains("10.1.0.0/24 is live at node2"), !stays_in_the_file, "{hazards}");
@@ -173,6 +179,15 @@ fn a_first_policy_that_lacks_a_network_which_has_left_a_nodes_file_must_be_meant
         fleet.applied("");
         assert_eq!(fleet.network.server_of(1, "10.1.0.7"), 2);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: 0.4.0 does not tell which networks have left its file")]
+fn so_it_must_if_that_node_cannot_be_asked() {
+    let mut fleet = taking_up_a_policy(false);
+    fleet.network.wire(1, 2).alter(|it| crate::tenants::relays::garble(&mut it.bytes, "carried"));
+    let is_applied = fleet.apply_on(1, "").applied;
+    assert!(!is_applied, "known issue: 0.4.0 does not tell which networks have left its file");
 }
 
 #[test]

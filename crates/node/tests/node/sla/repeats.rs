@@ -113,3 +113,44 @@ fn repeats_that_pass_an_end_of_the_last_release_make_the_loss_a_range() {
         assert!(row.lost + row.unknown_packets >= lost(&network, game), "{row:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: repeats pass an end of 0.4.0")]
+fn a_tunnel_to_the_last_release_that_repeats_packets_has_its_loss_measured() {
+    for share in [0.0, 0.5] {
+        let (mut network, game) = line_with(|network| {
+            for (from, to) in [(1, 2), (2, 1)] {
+                network.wire(from, to).alter(|it| lack(Capabilities::NUMBERED_TWINS, it));
+            }
+        });
+        network[game].may_arrive_twice = true;
+        spoil(&mut network, 1, share, false);
+        network.run_for(Span::secs(30));
+        let is_measured = network.peer(1, "to2").loss > 0.03;
+        assert!(is_measured || share > 0.0, "the loss is missed without any repeat");
+        assert!(is_measured, "known issue: repeats pass an end of 0.4.0");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a late repeat is not recognised")]
+fn so_has_one_that_repeats_them_very_late() {
+    let is_measured = |lag: usize| {
+        let (mut network, game) = line();
+        (network[game].may_arrive_twice, network[game].every) = (true, Span::millis(1));
+        // Every tenth packet is lost, and an older one comes again in its place.
+        let mut passed = Vec::new();
+        network.wire(1, 2).alter(move |it| {
+            if is_data(it) {
+                passed.push(it.bytes.clone());
+                if passed.len() > lag && passed.len() % 10 == 0 {
+                    it.bytes.clone_from(&passed[passed.len() - 1 - lag]);
+                }
+            }
+        });
+        network.run_for(Span::secs(30));
+        network.peer(1, "to2").loss > 0.03
+    };
+    assert!(is_measured(5));
+    assert!(is_measured(5005), "known issue: a late repeat is not recognised");
+}
