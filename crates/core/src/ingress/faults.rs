@@ -221,9 +221,9 @@ impl Faults {
         self.known.iter().filter(bears).flat_map(|fault| fault.suspects.iter().copied())
     }
 
-    /// Whether the flow must not be moved onto the tunnel.
-    pub fn bars(&self, flow: &Flow, tunnel: Tunnel) -> bool {
-        self.known.iter().any(|fault| fault.hits(flow) && fault.suspects.contains(&tunnel))
+    /// The tunnels that the flow must not be moved onto.
+    pub fn barred(&self, flow: &Flow) -> impl Iterator<Item = Tunnel> {
+        self.known.iter().filter(|fault| fault.hits(flow)).flat_map(|fault| fault.suspects.iter().copied())
     }
 
     /// Whether the path may be dark for any new flow.

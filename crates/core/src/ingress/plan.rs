@@ -191,25 +191,30 @@ impl<'a> Planner<'a> {
         })
     }
 
+    /// The tunnels that this flow must not be moved onto, though others may.
+    fn barred(&self, flow: &Flow) -> impl Iterator<Item = Tunnel> {
+        self.faults.into_iter().flat_map(|faults| faults.barred(flow)).chain(self.refusals.left_by(flow))
+    }
+
     /// Whether the flow's packets are small enough for the tunnel. An elastic flow's packets may grow at any
     /// time, so it passes no tunnel that drops large ones.
     fn passes(&self, flow: &Flow, tunnel: Tunnel) -> bool {
         let fits = self.reports.get(tunnel).map_or(self.graph.holes.get(&tunnel).copied(), |hop| hop.fits);
         let is_open = || !self.avoids_holes || crosses(&self.paths[&flow.path], tunnel);
-        let is_barred = self.faults.is_some_and(|faults| faults.bars(flow, tunnel))
-            || self.refusals.would_return(flow, tunnel);
+        let is_barred = self.barred(flow).any(|it| it == tunnel);
         fits.is_none_or(|fits| flow.largest <= fits && !flow.elastic && is_open())
             && (!is_barred || crosses(&self.paths[&flow.path], tunnel))
     }
 
     /// Groups the flows that have the same paths to choose from, provided that their rates are equal.
-    fn kind(&self, flow: &Flow) -> (bool, PathId, Priority, Elasticity, usize) {
+    fn kind(&self, flow: &Flow) -> (bool, PathId, Priority, Elasticity, usize, Vec<Tunnel>) {
         (
             flow.protected,
             flow.path,
             flow.priority,
             elasticity(flow),
             self.graph.holes.values().filter(|&&fits| flow.largest <= fits).count(),
+            self.barred(flow).collect(),
         )
     }
 

@@ -51,9 +51,9 @@ impl Refusals {
         self.departures.entry(tunnel).and_modify(|it| *it = at.max(*it)).or_insert(at);
     }
 
-    /// Whether the flow may have been taken off the tunnel by its owner, less than a hold ago.
-    pub fn would_return(&self, flow: &Flow, tunnel: Tunnel) -> bool {
-        self.departures.get(&tunnel).is_some_and(|&at| flow.began <= at)
+    /// The tunnels whose owners may have taken the flow off them, less than a hold ago.
+    pub fn left_by(&self, flow: &Flow) -> impl Iterator<Item = Tunnel> {
+        self.departures.iter().filter(|it| flow.began <= *it.1).map(|it| *it.0)
     }
 
     /// Whether a flow should stay on its `present` path until the deferred one opens, rather than take a `shortcut`. It should

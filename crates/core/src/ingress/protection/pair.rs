@@ -132,7 +132,7 @@ impl<'a> Chooser<'a> {
             let works = report.is_none_or(|hop| {
                 hop.to == to && hop.cost - cost < Metric(SHUNNED.0 / 2) && hop.fits.is_none()
             }) && !self.graph.holes.contains_key(&tunnel)
-                && flow.is_none_or(|flow| !self.faults.bars(flow, tunnel));
+                && flow.is_none_or(|flow| self.faults.barred(flow).all(|it| it != tunnel));
             let fill = if is_repair { REPAIR_FILL } else { FILL };
             // A lossy tunnel reports less room than it has for the copies of its own flows, so its owner must be asked.
             let may_have_more = is_repair
