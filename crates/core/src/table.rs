@@ -24,6 +24,9 @@ pub struct Detours {
     /// *quota*: the most bytes a second that the route should send on it. A new flow takes the first that is within
     /// its quota. The list is empty if `newborn` has none, unless there are `refuges`.
     pub quotas: Vec<(PathId, Option<NonZeroU64>)>,
+    /// The quotas of all the paths that have one. A path's load is counted while it is off that list too, or it would
+    /// seem empty when it came back.
+    pub metered: Vec<(PathId, NonZeroU64)>,
     /// The bytes a second that a new flow counts for against a quota, until its packets show its real rate.
     pub expected: u64,
     pub test: Option<PathTest>,

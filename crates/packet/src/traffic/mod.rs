@@ -499,6 +499,7 @@ impl Recorder {
         };
         let (path, links) = detours.path_of(id, last.or_else(first).or_else(open));
         let quota = detours.quotas.iter().find(|it| it.0 == path).and_then(|it| it.1);
+        let quota = quota.or_else(|| detours.metered.iter().find(|it| it.0 == path).map(|it| it.1));
         Placement {
             dest,
             flow,

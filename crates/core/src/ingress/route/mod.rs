@@ -429,6 +429,7 @@ impl Route {
             newborn: self.newborn,
             refuges: self.refuges.clone(),
             quotas: self.quotas.clone(),
+            metered: self.paths.iter().filter_map(|(&id, path)| Some((id, path.quota?))).collect(),
             expected: self.expected,
             test,
             protection,
