@@ -95,11 +95,15 @@ pub struct Bursts {
     pub highest: Rate,
     /// What it has needed more than once, as a rule seconds apart.
     pub recurring: Rate,
+    /// What the highest needs of a line that queues it for [`Self::QUEUED_AT_MOST`].
+    pub if_deep: Rate,
 }
 
 impl Bursts {
     /// A line passes a burst if it has to queue it for no longer than this.
     pub const QUEUED_FOR: Span = Span::millis(50);
+    /// Many lines queue one for this long. Only trying shows which.
+    pub const QUEUED_AT_MOST: Span = Span::millis(200);
 }
 
 /// The flows that entered the overlay at this node, took one path, and have ended in the last ten seconds or so.

@@ -17,6 +17,7 @@
 //! route already has, which does not count as a change.
 
 mod baselines;
+mod bursts;
 mod context;
 mod faults;
 mod holes;
@@ -359,6 +360,9 @@ impl Ingress {
         let living = running.iter().chain(ended.iter().filter_map(|ended| ended.paused.as_ref()));
         let bursty: BTreeSet<_> = living.filter(|it| it.recurring_peak() > 0.0).map(|it| it.dest).collect();
         for dest in dests {
+            if let Some(entry) = self.entries.get_mut(&dest).filter(|_| bursty.contains(&dest)) {
+                entry.route.judge_bursts(node, |flow| self.monitor.watches.get(&dest)?.loss_beside(flow));
+            }
             let metric = node.routes.metric(dest);
             let slow = metric.is_finite()
                 && is_longer(metric, 1.5, self.cx.map.graph(node, RECENT_MAP).distance(dest));

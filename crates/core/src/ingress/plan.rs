@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::bursts::{BurstPrices, holds_bursts, if_deep};
 use super::context::URGENT;
 use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
@@ -28,10 +29,6 @@ const FAR_BETTER: f64 = 8.0;
 const PROTECTED_HARM: f64 = 8.0;
 /// The most bulk flows that one plan searches for. Each needs up to three searches and a claim of its own.
 const MOST_BULK_MOVES: usize = 16;
-/// A flow leaves a line once its bursts need this many times the capacity. Smaller ones fit into a paced tunnel's queue.
-const OUTRUNS: f64 = 1.3;
-/// Such a line counts as this much longer. The bursts surely wait so long there, but a deep buffer may lose none of them.
-const OUTRUN_COST: Metric = Metric(crate::Bursts::QUEUED_FOR.0 as u32);
 
 /// The length that a path must be under to be worth leaving one of length `present` for. A gain of less than
 /// 150 µs plus 2% may be noise.
@@ -112,16 +109,6 @@ pub(super) fn elasticity(flow: &Flow) -> Elasticity {
 /// it would itself be the first to be shed.
 fn bid(flow: &Flow, gain: f64) -> f64 {
     if flow.priority == Priority::Low { 0.0 } else { gain }
-}
-
-/// Whether the flow's own bursts overflow a line of this capacity again and again.
-pub(super) fn outruns(flow: &Flow, capacity: Rate) -> bool {
-    flow.recurring_peak() > OUTRUNS * capacity
-}
-
-/// False if the tunnel is known to be too narrow for the flow's highest burst.
-pub(super) fn holds_bursts(hop: &Hop, flow: &Flow) -> bool {
-    !hop.measured || flow.bursts.is_none_or(|it| it.highest <= hop.capacity)
 }
 
 /// Whether the tunnel counts the flow among its bulk, and not in its firm load.
@@ -422,69 +409,84 @@ impl<'a> Planner<'a> {
         });
     }
 
-    /// Whether the flow's own bursts overflow the tunnel again and again.
-    fn is_outrun_by(&self, flow: &Flow, tunnel: Tunnel) -> bool {
-        self.hop(tunnel).is_some_and(|hop| outruns(flow, hop.capacity))
-    }
-
     /// Plans shortcuts: moves to shorter paths with room. The highest priority goes first, and within it the
     /// lightest flows, so that as many as possible fit.
     ///
-    /// A flow needs room for its bursts. They are over before an owner could shed them, so it also leaves a tunnel that
-    /// they overflow, if another way is not much worse.
-    pub fn shorten(&mut self) {
-        let (mut stuck, is_changing) = (BTreeSet::new(), !self.moves.is_empty());
+    /// A flow needs room for its bursts, or else pays their price on a path that has room for them if its queues are deep.
+    /// It pays that price on its present path too, if they overflow that.
+    pub fn shorten(&mut self, prices: &BurstPrices) {
+        // For each kind of flow, the peaks and prices of those that found no path.
+        let (mut stuck, is_changing) = (BTreeMap::<_, Vec<[f64; 3]>>::new(), !self.moves.is_empty());
         // Bursts seldom coincide, so the flows share the room for one.
         let bursty = self.flows.iter().filter(|flow| flow.bursts.is_some()).count().max(1) as f64;
-        self.flows.iter_mut().for_each(|flow| flow.rate += (flow.peak() - flow.rate) / bursty);
-        self.flows.sort_by(|a, b| a.priority.cmp(&b.priority).then(b.rate.total_cmp(&a.rate)));
+        let claiming = |flow: Flow| Flow { rate: flow.rate + (flow.peak() - flow.rate) / bursty, ..flow };
+        self.flows.sort_by(|&a, &b| {
+            a.priority.cmp(&b.priority).then(claiming(b).rate.total_cmp(&claiming(a).rate))
+        });
         self.flows.reverse();
         let is_split =
             BTreeSet::from_iter(self.flows.iter().filter(|it| it.protected).map(|it| it.path)).len() > 1;
+        let needs = |flow: &Flow| {
+            flow.bursts.map_or([0.0; 3], |it| [it.highest, it.if_deep, prices.of(flow).0.into()])
+        };
+        let mut last_needs = None;
         self.place_each(|this, flow| {
             let path = &this.paths[&flow.path];
-            let overflows = |flow: &Flow| path.iter().any(|step| this.is_outrun_by(flow, step.tunnel));
-            let kind = (this.kind(&flow), overflows(&flow));
-            if stuck.contains(&kind) || flow.protected && Some(flow.path) == this.settled {
+            let is_outrun = |tunnel| this.hop(tunnel).is_some_and(|hop| prices.outruns(&flow, hop.capacity));
+            let overflows = path.iter().any(|step| is_outrun(step.tunnel));
+            let kind = (this.kind(&flow), overflows.then(|| prices.of(&flow)));
+            let needs_as_much =
+                |other: &[f64; 3]| other.iter().zip(needs(&flow)).all(|(it, own)| own >= ALIKE * it);
+            if stuck.get(&kind).is_some_and(|all| all.iter().any(needs_as_much))
+                || flow.protected && Some(flow.path) == this.settled
+            {
                 return None;
             }
-            let queued = if kind.1 { OUTRUN_COST } else { Metric::ZERO };
             let is_lost = path.iter().any(|step| !this.passes(&flow, step.tunnel));
-            let present = this.length_now(path) + if is_lost { FAILED } else { queued };
-            let gain = |shorter: Metric| f64::from((present - shorter).0) * 1e6 / flow.rate;
+            let present = this.length_now(path) + if is_lost { FAILED } else { kind.1.unwrap_or_default() };
+            let gain = |flow: &Flow, shorter: Metric| f64::from((present - shorter).0) * 1e6 / flow.rate;
             // Copies make way only for the path that most of their originals take.
             let keeps_apart = flow.protected && is_split && !is_longer(present, URGENT, length(this.copies));
             let is_barred = |tunnel| keeps_apart && crosses(this.copies, tunnel) && !crosses(path, tunnel);
-            let passes_bursts = |tunnel| match crosses(path, tunnel) {
-                true => !this.is_outrun_by(&flow, tunnel),
-                false => this.hop(tunnel).is_none_or(|hop| holds_bursts(&hop, &flow)),
+            let passes_bursts = |flow: &Flow, pays: bool, tunnel| match crosses(path, tunnel) {
+                true => pays || !is_outrun(tunnel),
+                false => this.hop(tunnel).is_none_or(|hop| holds_bursts(&hop, flow)),
             };
-            let within_bid = |bid: f64| {
-                let to = this.search(worth_taking(present), false, |tunnel| {
-                    this.has_room(&flow, (false, bid), tunnel) && passes_bursts(tunnel) && !is_barred(tunnel)
-                })?;
-                to.iter()
-                    .all(|step| this.has_room(&flow, (false, gain(length(&to))), step.tunnel))
-                    .then_some(to)
-            };
-            let same = this
-                .last_move_for(&flow)
-                .filter(|last| last.relieves.is_empty() && !kind.1 && !overflows(&last.flow));
-            let same = same.filter(|last| last.to.iter().all(|step| passes_bursts(step.tunnel)));
             // The first search bids what the map's shortest path would gain. The path that it finds may gain
             // less, so `within_bid` checks it again with its real gain. The second search bids nothing.
-            let found = same.map(|last| Arc::clone(&last.to));
-            let Some(to) = found
-                .or_else(|| within_bid(gain(this.graph.distance(this.dest))))
-                .or_else(|| within_bid(0.0))
-                .filter(|to| is_changing || !this.refusals.is_worth_waiting(present, length(to)))
+            let search = |flow: Flow, under: Metric, pays: bool| {
+                let within_bid = |bid: f64| {
+                    let to = this.search(under, false, |it| {
+                        this.has_room(&flow, (false, bid), it)
+                            && passes_bursts(&flow, pays, it)
+                            && !is_barred(it)
+                    })?;
+                    to.iter()
+                        .all(|step| this.has_room(&flow, (false, gain(&flow, length(&to))), step.tunnel))
+                        .then_some((flow, to))
+                };
+                within_bid(gain(&flow, this.graph.distance(this.dest))).or_else(|| within_bid(0.0))
+            };
+            let (whole, eased) = (claiming(flow), claiming(if_deep(flow)));
+            let same = this
+                .last_move_for(&whole)
+                .filter(|_| !overflows && last_needs.as_ref().is_some_and(needs_as_much))
+                .filter(|last| last.to.iter().all(|step| passes_bursts(&whole, false, step.tunnel)));
+            let found = same.map(|last| (whole, Arc::clone(&last.to))).or_else(|| {
+                let found = search(whole, worth_taking(present), false);
+                let best = found.as_ref().map_or(present, |(_, to)| length(to));
+                flow.bursts.and_then(|_| search(eased, worth_taking(best) - prices.of(&flow), true)).or(found)
+            });
+            let Some((claimed, to)) =
+                found.filter(|(_, to)| is_changing || !this.refusals.is_worth_waiting(present, length(to)))
             else {
-                stuck.insert(kind);
+                stuck.entry(kind).or_default().push(needs(&flow));
                 return None;
             };
-            let (elasticity, relieves, value) = (elasticity(&flow), Vec::new(), gain(length(&to)));
+            last_needs = (!overflows).then(|| needs(&flow));
+            let (elasticity, relieves, value) = (elasticity(&flow), Vec::new(), gain(&claimed, length(&to)));
             Some(Move {
-                flow,
+                flow: claimed,
                 to,
                 elasticity,
                 pressing: false,

@@ -33,7 +33,7 @@ pub(crate) use cost::{LAST_RESORT, SHUNNED};
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::{Asked, Grace};
 pub use health::FAILED;
-pub(crate) use health::{NEARLY_FAILED, hole_penalty};
+pub(crate) use health::{NEARLY_FAILED, hole_penalty, loss_penalty};
 pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 pub use observed::Observed;

@@ -47,10 +47,11 @@ const PATTERNS: [Pattern; 6] = [
     Pattern(400, Span(2500), Span::millis(3700)),
 ];
 
-/// Node 1 reaches node 3 directly in 30 ms, or by node 2 over a line of `mbit`. Node 4 lies behind node 1.
+/// Node 1 reaches node 3 directly, or by node 2 over a line of `mbit`. Node 4 lies behind node 1.
 struct Case {
     from: usize,
     mbit: f64,
+    direct_ms: u64,
     /// When the way by node 2 becomes far shorter, or zero if it always was.
     shortens_s: u64,
     /// A steady load that is too much for the line, and so keeps the vector off it.
@@ -58,12 +59,15 @@ struct Case {
 }
 
 impl Case {
-    const SHORTCUT: Self = Self { from: 1, mbit: 2.0, shortens_s: 12, has_load: false };
+    const SHORTCUT: Self = Self { from: 1, mbit: 2.0, direct_ms: 30, shortens_s: 12, has_load: false };
 
     /// The packets lost between these two seconds, and the delay of the last one.
     fn play(&self, Pattern(packets, every, pause): Pattern, [from_s, until_s]: [u64; 2]) -> (usize, Span) {
         let mut network = Network::new(4, &[(2, 3), (4, 1)]);
-        network.plug_delayed(&[(1, 3, 30), (1, 2, if self.shortens_s == 0 { 1 } else { 50 })]);
+        network.plug_delayed(&[
+            (1, 3, self.direct_ms),
+            (1, 2, if self.shortens_s == 0 { 1 } else { self.direct_ms + 20 }),
+        ]);
         narrow(&mut network, 1, 2, self.mbit, 50);
         network.start_all();
         network.converge();
@@ -95,6 +99,13 @@ impl Case {
 #[test]
 fn no_flow_is_moved_onto_a_line_that_its_bursts_overflow() {
     Case::SHORTCUT.loses_nothing([0, 100]);
+}
+
+#[test]
+fn for_a_great_gain_only_short_bursts_try_it_and_they_give_it_up() {
+    let far = Case { direct_ms: 200, ..Case::SHORTCUT };
+    assert_eq!([0, 1, 2, 5].map(|it| far.play(PATTERNS[it], [0, 100]).0), [0; 4]);
+    assert_eq!([3, 4].map(|it| far.play(PATTERNS[it], [260, 340]).0), [0; 2]);
 }
 
 #[test]
@@ -131,49 +142,106 @@ fn so_it_does_if_its_bursts_are_rare() {
 }
 
 /// A video flow sends 30 packets a second, and a key frame of so many packets every 2 s. Its way by node 2 is a line of
-/// 4 Mbit/s with a deep queue, which takes `at_first_ms` and from 12 s on 1 ms. Gives the median delay after two minutes.
-fn delay_of_video(key_frame: u64, direct_ms: u64, at_first_ms: u64) -> Span {
-    let mut network = Network::new(3, &[(2, 3)]);
-    network.plug_delayed(&[(1, 3, direct_ms), (1, 2, at_first_ms)]);
-    narrow(&mut network, 1, 2, 4.0, 200);
-    network.start_all();
-    network.run_for(Span::secs(10));
-    let flow = network.stream(1, 3, 1200);
-    for frame in 0..70 {
-        if frame == 6 {
-            [(1, 2), (2, 1)].into_iter().for_each(|(a, b)| network.wire(a, b).delay = Span::millis(1));
+/// 4 Mbit/s, which takes `at_first_ms` and from 12 s on 1 ms.
+#[derive(Clone, Copy, Debug)]
+struct Video {
+    key_frame: u64,
+    direct_ms: u64,
+    at_first_ms: u64,
+    queue_ms: u64,
+    from: usize,
+    /// A steady flow of 500 small packets a second shares its route.
+    has_company: bool,
+}
+
+impl Video {
+    const FAR: Self =
+        Self { key_frame: 38, direct_ms: 200, at_first_ms: 300, queue_ms: 200, from: 1, has_company: false };
+
+    /// The median delay at the end, the number of key frames that were not whole, and the sender's changes.
+    fn play(self, seconds: u64) -> (Span, usize, String) {
+        let mut network = Network::new(4, &[(2, 3), (4, 1)]);
+        network.plug_delayed(&[(1, 3, self.direct_ms), (1, 2, self.at_first_ms)]);
+        narrow(&mut network, 1, 2, 4.0, self.queue_ms);
+        network.start_all();
+        network.run_for(Span::secs(10));
+        if self.has_company {
+            let steady = network.stream(self.from, 3, 40);
+            network[steady].every = Span::millis(2);
         }
-        for (packets, every) in [(key_frame, Span(20)), (60, Span::millis(33))] {
-            (network[flow].next, network[flow].every) = (network.now + every, every);
-            network.run_for(every * packets);
+        let flow = network.stream(self.from, 3, 1200);
+        for frame in 0..seconds / 2 {
+            if frame == 6 {
+                [(1, 2), (2, 1)].into_iter().for_each(|(a, b)| network.wire(a, b).delay = Span::millis(1));
+            }
+            for (packets, every) in [(self.key_frame, Span(20)), (60, Span::millis(33))] {
+                (network[flow].next, network[flow].every) = (network.now + every, every);
+                network.run_for(every * packets);
+            }
         }
+        let sent = network[flow].sent.len();
+        network.run_for(Span::secs(1));
+        let arrival = |number| network[flow].arrived.get(&number);
+        let mut delays = Vec::from_iter((sent - 500..sent).filter_map(arrival).map(|it| it.delay));
+        delays.sort();
+        let mut damaged = Vec::from_iter((0..sent).filter(|&it| arrival(it).is_none()));
+        damaged.dedup_by_key(|it| *it as u64 / (self.key_frame + 60));
+        (delays[delays.len() / 2], damaged.len(), network[self.from].change_log.clone())
     }
-    let sent = network[flow].sent.len();
-    network.run_for(Span::secs(1));
-    let delay = |number| network[flow].arrived.get(&number).expect("nothing is lost").delay;
-    let mut delays = Vec::from_iter((sent - 500..sent).map(delay));
-    delays.sort();
-    delays[delays.len() / 2]
+
+    /// It is on the short way, unless that has lately passed for overloaded. It never leaves for another reason.
+    fn is_fast_and_whole(self) {
+        let (delay, damaged, changes) = self.play(140);
+        let slow_way = if self.from == 1 { " 3" } else { " 1,3" };
+        let left =
+            Vec::from_iter(changes.lines().filter(|it| it.contains("detour 3") && it.ends_with(slow_way)));
+        let is_fast = delay < Span::millis(20) || !left.is_empty();
+        let is_only_shed = left.iter().all(|it| it.contains("spill"));
+        assert!(is_fast && is_only_shed && damaged == 0, "{self:?}: {delay:?}, {damaged} damaged\n{changes}");
+    }
+
+    /// It may lose packets for one hold, and for as long as the way out takes to be measured.
+    fn ends_on_the_far_way(self) {
+        let (delay, damaged, _) = self.play(300);
+        let is_far = delay >= Span::millis(self.direct_ms);
+        assert!(is_far && damaged < 50, "{self:?}: {delay:?}, {damaged} damaged");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a shortcut must hold the peak, whatever it gains")]
 fn a_flow_takes_a_far_shorter_path_on_which_its_bursts_only_queue() {
-    assert!(delay_of_video(10, 200, 300) < Span::millis(20));
-    let delay = delay_of_video(38, 200, 300);
-    assert!(
-        delay < Span::millis(20),
-        "known issue: a shortcut must hold the peak, whatever it gains: {delay:?}"
-    );
+    [10, 38, 50].into_iter().for_each(|key_frame| Video { key_frame, ..Video::FAR }.is_fast_and_whole());
+    Video { from: 4, has_company: true, ..Video::FAR }.is_fast_and_whole();
 }
 
 #[test]
-#[should_panic(expected = "known issue: bursts that only queue drive a flow off its line")]
 fn a_flow_stays_on_a_far_shorter_path_on_which_its_bursts_only_queue() {
-    assert!(delay_of_video(10, 45, 1) < Span::millis(20));
-    let delay = delay_of_video(38, 45, 1);
-    assert!(
-        delay < Span::millis(20),
-        "known issue: bursts that only queue drive a flow off its line: {delay:?}"
-    );
+    let near = Video { direct_ms: 45, at_first_ms: 1, ..Video::FAR };
+    [10, 38, 50].into_iter().for_each(|key_frame| Video { key_frame, ..near }.is_fast_and_whole());
+    Video { from: 4, has_company: true, ..near }.is_fast_and_whole();
+}
+
+#[test]
+#[should_panic(expected = "known issue: the queue of a burst passes for an overload")]
+fn nor_is_it_shed_from_there() {
+    for key_frame in 36..56 {
+        let (_, damaged, changes) =
+            Video { key_frame, direct_ms: 45, at_first_ms: 1, ..Video::FAR }.play(140);
+        assert!(!changes.contains("spill"), "known issue: the queue of a burst passes for an overload");
+        assert_eq!(damaged, 0);
+    }
+}
+
+#[test]
+fn a_flow_gives_up_a_far_shorter_path_for_good_if_that_loses_its_bursts() {
+    let shallow = Video { queue_ms: 50, ..Video::FAR };
+    shallow.ends_on_the_far_way();
+    Video { from: 4, has_company: true, ..shallow }.ends_on_the_far_way();
+}
+
+#[test]
+fn so_it_does_where_it_began() {
+    let shallow = Video { queue_ms: 50, at_first_ms: 1, ..Video::FAR };
+    shallow.ends_on_the_far_way();
+    Video { direct_ms: 45, has_company: true, ..shallow }.ends_on_the_far_way();
 }

@@ -3,6 +3,8 @@
 //! A poll and the data take different times to reach the egress, so one interval's counts can be far off. A verdict
 //! therefore needs several bad intervals in a row, and any good one ends the suspicion.
 
+use std::collections::VecDeque;
+
 use crate::{Span, StreamCount, Time};
 
 /// Loss must go on for this long after it was first seen. That outlasts a burst, and gives the tunnels' own
@@ -29,6 +31,10 @@ const MEMORY: f64 = 0.95;
 /// How many good intervals are kept apart. The one in which a flow fell silent must outlast all the urgent polls that
 /// follow, each of which adds another if other flows arrive.
 const RECENT: usize = 16;
+/// How many readings show whether a loss recurs. They span half a minute, and half as many will do.
+const READINGS: usize = 12;
+/// A smaller share may only show that the polls were delayed by some milliseconds more each time.
+const LEAST_SHARE: f64 = 0.002;
 /// A receipt may understate a flow's silence by this much.
 const SILENCE_ERROR: Span = Span::millis(500);
 
@@ -66,6 +72,15 @@ struct Reading {
     surplus: u32,
 }
 
+/// What a stream has lost over its last few readings.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::ingress) struct StreamLoss {
+    /// Packets are missing, though they may only be late.
+    pub is_any: bool,
+    /// The lesser of the shares that were lost in the two halves of the readings, if there are enough.
+    pub recurring: Option<f64>,
+}
+
 /// What is known of one stream.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Account {
@@ -76,6 +91,8 @@ pub(super) struct Account {
     usual: (f64, f64),
     /// The last good intervals in those sums, the latest first.
     recent: [Interval; RECENT],
+    /// The packets sent and arrived at the last few polls, the oldest first.
+    readings: VecDeque<(u32, u32)>,
 }
 
 impl Account {
@@ -83,11 +100,14 @@ impl Account {
     /// stream. Returns the packets that were sent and lost since the last poll, if that is known.
     pub fn observe(&mut self, at: Time, sent: u32, far: StreamCount, unlabelled: u32) -> Option<(u32, u32)> {
         let now = Reading { at, sent, arrived: far.intact.wrapping_add(unlabelled), surplus: 0 };
+        self.readings.drain(..self.readings.len().saturating_sub(READINGS - 1));
+        self.readings.push_back((now.sent, now.arrived));
         let last = self.last.replace(now)?;
         // A count that has gone back has started again.
         let growth = |new: u32, old: u32| u32::try_from(new.wrapping_sub(old).cast_signed()).ok();
         let Some((sent, arrived)) = growth(now.sent, last.sent).zip(growth(now.arrived, last.arrived)) else {
             self.streak = None;
+            self.readings.clear();
             return None;
         };
         self.last = Some(Reading { surplus: arrived.saturating_sub(sent), ..now });
@@ -121,6 +141,7 @@ impl Account {
     /// Drops the present interval and any suspicion.
     pub fn start_over(&mut self) {
         (self.last, self.streak) = (None, None);
+        self.readings.clear();
     }
 
     /// Whether a poll at this time or later has found new packets in the stream.
@@ -157,6 +178,29 @@ impl Account {
     /// The usual loss, or that of the last interval if it was higher.
     pub fn present_loss(&self) -> f64 {
         (self.usual.1 / self.usual.0.max(1.0)).max(self.latest.lost / self.latest.sent.max(1.0))
+    }
+
+    /// A burst can pass a poll or be passed by it, so two readings must agree at each end of a half.
+    pub fn loss(&self) -> StreamLoss {
+        let count = self.readings.len();
+        let between = |from: usize, to: usize| {
+            let ((sent, arrived), (sent_then, arrived_then)) = (self.readings[to], self.readings[from]);
+            let sent = f64::from(sent.wrapping_sub(sent_then));
+            (sent, sent - f64::from(arrived.wrapping_sub(arrived_then)))
+        };
+        let share = |(sent, lost): (f64, f64)| {
+            if lost < FEW_PACKETS.max(LEAST_SHARE * sent) { 0.0 } else { lost / sent }
+        };
+        let in_half = |from: usize, to: usize| {
+            let spans =
+                [between(from + 1, to), between(from, to), between(from, to + 1), between(from + 1, to + 1)];
+            spans.map(share).into_iter().fold(1.0, f64::min)
+        };
+        StreamLoss {
+            is_any: count > 1 && share(between(0, count - 1)) > 0.0,
+            recurring: (count >= READINGS / 2)
+                .then(|| in_half(0, count / 2 - 1).min(in_half(count / 2 - 1, count - 2))),
+        }
     }
 
     /// Whether the stream loses over half, by three standard deviations.

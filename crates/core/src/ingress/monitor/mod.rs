@@ -10,6 +10,7 @@ mod watch;
 
 use std::collections::BTreeMap;
 
+pub(super) use self::evidence::StreamLoss;
 pub(super) use self::watch::DarkPath;
 use self::watch::Watch;
 use super::probes::Probes;

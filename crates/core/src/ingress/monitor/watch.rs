@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::evidence::{Account, Silence};
+use super::evidence::{Account, Silence, StreamLoss};
 use super::services::{PolledFlow, SilentServices};
 use crate::ingress::faults::Victims;
 use crate::ingress::probes::{Probes, is_same, steps};
@@ -15,7 +15,7 @@ use crate::map::Step;
 use crate::node::Node;
 use crate::wire::{Body, Hop, PathSkew, Poll, Probe, Purpose, Receipt};
 use crate::{
-    FlowId, InStep, Metric, NodeId, PathId, PathLabel, PathTest, Priority, Span, StreamCount, StreamId,
+    Flow, FlowId, InStep, Metric, NodeId, PathId, PathLabel, PathTest, Priority, Span, StreamCount, StreamId,
     StreamMeter, Time,
 };
 
@@ -202,9 +202,11 @@ impl Watch {
         flows.extend(running);
 
         self.number = (self.number + 1) % 64;
+        // A poll that waits for hellos is passed by more packets than a burst loses.
+        let has_bursts = node.flows(dest).iter().any(|flow| flow.recurring_peak() > 0.0);
         let poll = Poll {
             number: self.number,
-            urgent: self.is_urgent(now),
+            urgent: self.is_urgent(now) || has_bursts,
             streams: streams.iter().map(|it| it.id).collect(),
             flows: flows.iter().map(|it| it.id.digest()).collect(),
             blocks,
@@ -430,6 +432,10 @@ impl Watch {
         self.missed.retain(|it| it.path != path);
         self.traces.remove(&path);
         self.steady_since = self.answered;
+    }
+
+    pub fn loss_beside(&self, flow: &Flow) -> Option<StreamLoss> {
+        self.accounts.get(&StreamId { path: flow.path.label(), priority: flow.priority }).map(Account::loss)
     }
 
     /// Whether over half of all that is sent to the destination is being lost, as the last receipt shows it.

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use super::survey::Survey;
 use crate::admission::{self, GRANT_LASTS, has_jumped};
-use crate::ingress::plan::{Move, holds_bursts};
+use crate::ingress::bursts::holds_bursts;
+use crate::ingress::plan::Move;
 use crate::ingress::probes::{Probes, is_same, steps};
 use crate::ingress::refusals::{ALIKE, Refusals};
 use crate::ingress::route::MOST_DETOURS;

@@ -431,14 +431,14 @@ impl Negotiation {
         if let Some(during) = self.mended.as_ref().filter(|_| !is_free) {
             // Only a move off a full tunnel that has been released for growth may go anywhere else.
             let grown = self.offers.held;
-            planner.shorten();
+            planner.shorten(&route.burst_prices);
             planner
                 .moves
                 .retain(|it| grown && !it.relieves.is_empty() || cx.map.has_mended_on(during, &it.to));
         } else if !self.offers.held && (changing || is_free) {
-            planner.shorten();
+            planner.shorten(&route.burst_prices);
         } else if !changing && route.drops_any(node) {
-            planner.shorten();
+            planner.shorten(&route.burst_prices);
             planner.moves.retain(|it| route.drops(&it.flow));
         }
         let mut moves = planner.moves;

@@ -1,6 +1,7 @@
 //! Node 1 reaches node 9 by three roads of two tunnels each, of 10, 12 and 40 ms. Only their first tunnels are reported.
 
 use super::*;
+use crate::ingress::monitor::StreamLoss;
 use crate::wire::Adjacency;
 use crate::{LinkId, Time};
 
@@ -102,7 +103,7 @@ fn only_traffic_that_is_being_lost_fills_another_tunnel_to_the_brim() {
 fn the_lightest_flows_take_a_shortcut_first_and_may_outbid_a_low_clearing_harm() {
     let at_harm = |clearing_harm| {
         let hops = [Hop { clearing_harm, ..loaded(0, 84.0) }, loaded(1, 99.0), loaded(2, 20.0)];
-        moves(hops, (2, &[12.0, 5.0, 2.5, 2.0], false), |it| it.shorten())
+        moves(hops, (2, &[12.0, 5.0, 2.5, 2.0], false), |it| it.shorten(&BurstPrices::default()))
     };
     assert_eq!(at_harm(1e6), [(2.0, 0, false)]);
     assert_eq!(at_harm(100.0), [(2.0, 0, false), (2.5, 0, false)]);
@@ -120,10 +121,14 @@ fn bulk_leaves_a_crowded_tunnel_for_a_near_road_and_for_a_far_one_only_if_it_gai
 
 /// The roads that so many flows of 1 MB/s take from road `on`, if their bursts need `peak`.
 fn roads_for_bursts(hops: [Hop; 3], on: u16, flows: usize, peak: Rate) -> Vec<u16> {
-    let bursts = Some(crate::Bursts { highest: peak * 1e6, recurring: peak * 1e6 });
+    let bursts = Some(crate::Bursts { highest: peak * 1e6, recurring: peak * 1e6, if_deep: peak * 1e6 });
     let moves = moves(hops, (on, &vec![1.0; flows], false), |it| {
-        it.flows.iter_mut().for_each(|flow| flow.bursts = bursts);
-        it.shorten()
+        let (mut prices, loss) = (BurstPrices::default(), StreamLoss { is_any: true, recurring: None });
+        for flow in &mut it.flows {
+            flow.bursts = bursts;
+            prices.judge(flow, hops[usize::from(on)].capacity, loss);
+        }
+        it.shorten(&prices)
     });
     moves.into_iter().map(|it| it.1).collect()
 }

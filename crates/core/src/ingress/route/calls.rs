@@ -3,13 +3,15 @@
 //! A call is over before it can be moved, so only the path on which it starts matters. The flows that have ended
 //! tell what the next one will be like, and a stand-in for that one takes part in the search for shorter paths.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Calls, KEPT_UNUSED, Path, Route};
+use super::{Calls, KEPT_UNUSED, Path, Route, narrowest};
 use crate::ingress::context::{Context, URGENT};
-use crate::ingress::plan::outruns;
+use crate::ingress::monitor::StreamLoss;
+use crate::ingress::plan::Move;
 use crate::map::{RECENT_MAP, is_longer, length};
 use crate::node::Node;
+use crate::wire::Hop;
 use crate::{Flow, FlowId, PathId, Priority, Rate, Span, Time};
 
 /// The id of the stand-in for a route's next call.
@@ -80,7 +82,39 @@ impl Route {
 
     /// Whether the flow's bursts overflow its path.
     pub fn is_outrun_by(&self, flow: &Flow) -> bool {
-        self.paths.get(&flow.path).and_then(|path| path.narrowest).is_some_and(|it| outruns(flow, it))
+        self.narrowest_for(flow).is_some_and(|it| self.burst_prices.outruns(flow, it))
+    }
+
+    fn narrowest_for(&self, flow: &Flow) -> Option<Rate> {
+        self.paths.get(&flow.path)?.narrowest
+    }
+
+    /// Judges the flows' bursts by the `loss` of their streams, where that is known.
+    pub fn judge_bursts(&mut self, node: &mut Node<'_>, loss: impl Fn(&Flow) -> Option<StreamLoss>) {
+        let flows: Vec<_> = self.living_flows(node).collect();
+        self.burst_prices.retain(&flows);
+        for flow in flows.iter().filter(|flow| flow.bursts.is_some()) {
+            if let Some((capacity, loss)) = self.narrowest_for(flow).zip(loss(flow)) {
+                self.burst_prices.judge(flow, capacity, loss);
+            }
+        }
+    }
+
+    /// Begins the trials of the flows that these moves take to a line that their bursts fill. A move's own flow shows
+    /// only the bursts that room was claimed for.
+    pub(super) fn try_bursts(&mut self, node: &mut Node<'_>, moves: &[(Move, Vec<Hop>)]) {
+        let moves: BTreeMap<_, _> = moves.iter().map(|(it, hops)| (it.flow.id, (it, hops))).collect();
+        for flow in self.living_flows(node) {
+            if let Some((it, hops)) = moves.get(&flow.id)
+                && let Some((capacity, from)) = narrowest(hops).zip(self.paths.get(&it.flow.path))
+            {
+                self.burst_prices.note_move(
+                    &flow,
+                    capacity,
+                    length(&from.steps).plain() - length(&it.to).plain(),
+                );
+            }
+        }
     }
 
     fn living_flows(&self, node: &mut Node<'_>) -> impl Iterator<Item = Flow> + use<> {

@@ -20,6 +20,7 @@ pub(super) use self::hold::METERED_WITHIN;
 pub(super) use self::repair::Granted;
 use self::repair::Second;
 pub use self::restart::SavedPath;
+use super::bursts::BurstPrices;
 pub(super) use super::faults::Faults;
 use super::plan::Move;
 use super::probes::{Probes, is_same, steps};
@@ -141,6 +142,7 @@ pub(super) struct Route {
     absence: Absence,
     calls: Option<Calls>,
     pub faults: Faults,
+    pub burst_prices: BurstPrices,
     second: Option<Box<Second>>,
     /// A path on which copies may start during the hold. Only a route without a `second` has one.
     standby: Option<(PathId, Vec<Step>)>,
@@ -171,6 +173,7 @@ impl Route {
             absence: Absence::default(),
             calls: None,
             faults: Faults::default(),
+            burst_prices: BurstPrices::default(),
             second: None,
             standby: None,
             first: None,
@@ -441,6 +444,7 @@ impl Route {
     pub fn change(&mut self, node: &mut Node<'_>, moves: &[(Move, Vec<Hop>)], next_id: &mut u16) {
         let now = node.now;
         self.forget_ended(node);
+        self.try_bursts(node, moves);
         let (mut left, mut joined) = (BTreeSet::new(), BTreeSet::new());
         for (it, hops) in moves {
             let pins = self.must_pin(node, it) || self.faults.has_fled(&it.flow);

@@ -38,7 +38,7 @@ mod ration;
 mod shape;
 
 pub use self::penalty::FAILED;
-pub(crate) use self::penalty::{NEARLY_FAILED, of_hole as hole_penalty};
+pub(crate) use self::penalty::{NEARLY_FAILED, of_hole as hole_penalty, of_loss as loss_penalty};
 
 use self::bar::Bar;
 use self::bursts::Bursts;

@@ -35,7 +35,7 @@ pub const FAILED: Metric = Metric(4 * LAST_RESORT.0);
 /// A tunnel that costs this much may lose over half. Only thousands of packets could tell 48% from 52%.
 pub(crate) const NEARLY_FAILED: Metric = Metric(3 * LAST_RESORT.0);
 
-pub(super) fn of_loss(loss: f64, distance: Span) -> Metric {
+pub(crate) fn of_loss(loss: f64, distance: Span) -> Metric {
     let last_resorts = match loss {
         DARK.. => 8 + (loss * 16.0) as u32,
         0.5.. => 5,
