@@ -73,6 +73,12 @@ impl FiveTuple {
         let service = |hash| Service(mix(hash, 0) as u32);
         Services { sockets: sockets.map(service), ports: ports.map(service) }
     }
+
+    /// Whether it goes from a fixed port to an ephemeral one, as a server's answers do.
+    pub(crate) fn seems_answer(&self) -> bool {
+        const LEAST_EPHEMERAL: u16 = 32_768;
+        self.ports[0] < LEAST_EPHEMERAL && self.ports[1] >= LEAST_EPHEMERAL
+    }
 }
 
 /// What follows the IP headers.

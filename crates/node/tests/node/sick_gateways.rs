@@ -241,6 +241,29 @@ fn so_do_a_flow_and_a_service_whose_answers_alone_are_dropped() {
     }
 }
 
+/// The network's router is node 3. Node 4 has seen none of its calls, and a firewall there would drop their answers.
+#[test]
+fn answers_keep_a_gateway_whose_calls_are_dropped_for_a_while() {
+    for call_length in [1, 10, usize::MAX] {
+        let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+        let [.., calls] = [(2, 1, 200), (3, 20, 200), (3, 200, 700)].map(|(from, every_ms, size)| {
+            let stream = network.stream(from, 1, size);
+            network[stream].every = Span::millis(every_ms);
+            stream
+        });
+        let calling = &mut network[calls];
+        (calling.source, calling.first_source_port) = (HOST.parse().unwrap(), 33_000);
+        (calling.call_length, calling.is_answered) = (call_length, true);
+        network.wire(1, 4).drop_if(|it| ingress(it) == Some(1) && (700..800).contains(&it.bytes.len()));
+        network.run_for(REPAIR);
+        network.wire(2, 1).drop_if(|it| ingress(it) == Some(3) && it.bytes.len() > 700);
+        network.run_for(REPAIR);
+        network.wire(2, 1).drop_if(|_| false);
+        network.run_for(REPAIR);
+        assert_eq!(network.wire(1, 4).filtered, 0, "calls of {call_length}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: a partly lost flow keeps its gateway")]
 fn a_flow_leaves_a_gateway_that_most_of_its_packets_cannot_reach() {

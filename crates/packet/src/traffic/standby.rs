@@ -2,7 +2,7 @@
 //!
 //! A gateway may translate or track connections, so moving one that works may reset it. A running flow therefore moves
 //! only once it has been seen to fall silent, and a TCP connection that runs by the standby is brought back only if it
-//! falls silent there.
+//! falls silent there. Only calls go to the standby, since that has not seen what an answer is to.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use neap_core::{FlowId, FlowKind, NodeId, Service, Span, Time};
 use super::{Recorder, Traffic, flow_of};
 use crate::anycast::GRACE;
 use crate::border::Server;
-use crate::ip::{SYN, Turned};
+use crate::ip::{ACK, SYN, Turned};
 use crate::{Dissection, IpPacket, View, icmp};
 
 /// The traffic that no path delivers to a node, though most packets reach it.
@@ -88,12 +88,13 @@ impl Recorder {
         // No other node has an anycast connection, so that gets as long to recover as if its node were lost.
         let is_silent_at =
             |flow| stranded.flows.get(&flow).is_some_and(|&lasted| !is_anycast || lasted >= GRACE);
-        let is_silent = is_silent_at(here);
+        let is_call = || is_anycast || !dissection.headers().tuple.seems_answer();
+        let is_silent = is_silent_at(here) && is_call();
         let returns = !is_silent && is_silent_at(there);
         if returns {
             diverted.remove(self.traffic.connection_key(packet));
         }
-        let opens = packet.tcp_flags().map(|flags| flags & SYN != 0);
+        let opens = packet.tcp_flags().map(|flags| flags & (SYN | ACK) == SYN);
         // Those of an anycast address have their own table.
         let segment =
             packet.tcp_flags().filter(|_| !is_anycast).map(|it| (self.traffic.connection_key(packet), it));
@@ -104,7 +105,7 @@ impl Recorder {
             || match opens {
                 Some(true) => is_of_dark_kind(),
                 Some(false) => false,
-                None => (flows.contains(there) || !flows.contains(here)) && is_of_dark_kind(),
+                None => (flows.contains(there) || !flows.contains(here)) && is_call() && is_of_dark_kind(),
             };
         let leaves =
             is_stranded && segment.is_none_or(|(key, flags)| diverted.insert(now, key, flags, standby));

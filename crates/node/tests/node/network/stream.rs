@@ -39,6 +39,7 @@ pub struct Stream {
     /// The DSCP and ECN of its packets.
     pub tos: u8,
     pub ttl: u8,
+    pub first_source_port: u16,
     /// After so many datagrams it takes a new source port.
     pub call_length: usize,
     /// Each of its IPv4 datagrams that arrives is sent back. Nothing counts those answers.
@@ -78,6 +79,7 @@ impl Stream {
             every: Span::millis(2),
             tos: 0,
             ttl: FIRST_TTL,
+            first_source_port: FIRST_SOURCE_PORT,
             call_length: usize::MAX,
             is_answered: false,
             next: first,
@@ -109,7 +111,7 @@ impl Stream {
             _ => unreachable!("both ends have one IP version"),
         };
         let end = packet.len() + usize::from(length);
-        let source_port = FIRST_SOURCE_PORT + (number / self.call_length % 30_000) as u16;
+        let source_port = self.first_source_port + (number / self.call_length % 30_000) as u16;
         packet.extend([source_port, FIRST_PORT + self.id.0 as u16, length, 0].map(u16::to_be_bytes).concat());
         packet.extend((number as u32).to_be_bytes());
         packet.resize(end, 0);

@@ -4,6 +4,7 @@ use neap_core::{FlowKind, NodeId, Priority, Span};
 use neap_packet::Stranded;
 
 use super::{ACK, FIN, Ingress, SYN};
+use crate::classes::ported;
 use crate::sources::packet;
 
 impl Ingress {
@@ -146,4 +147,28 @@ fn an_error_takes_the_gateway_of_the_flow_that_it_quotes() {
     assert_eq!(flows.map(|(protocol, port)| error_about(&mut ingress, protocol, port)), [2, 3, 3]);
     ingress.wait(600);
     assert_eq!([1, 2].map(|port| error_about(&mut ingress, 6, port)), [2, 3]);
+}
+
+#[test]
+fn no_answer_goes_to_a_standby_that_has_not_seen_its_call() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.strand(Some(Priority::Normal));
+    assert_eq!([SYN | ACK, ACK].map(|flags| ingress.gateway(1, flags)), [2, 2]);
+    let datagram = |ports| packet("10.0.0.1", "10.60.0.7", 17, &ported(ports, &[0; 8]));
+    assert_eq!([[53, 40_000], [40_000, 53]].map(|ports| ingress.send(datagram(ports))), [2, 3]);
+}
+
+#[test]
+fn a_servers_session_that_falls_silent_keeps_its_gateway() {
+    for (ports, expected) in [([443, 40_000], 2), ([40_000, 443], 3)] {
+        let mut ingress = Ingress::new(&[2, 3]);
+        let segment =
+            || packet("10.0.0.1", "10.60.0.7", 6, &ported(ports, &[0, 0, 0, 0, 0x50, ACK, 0, 0, 0, 0, 0, 0]));
+        assert_eq!(ingress.send(segment()), 2);
+        let (flow, ..) = ingress.traffic.remembered_flows(ingress.now, |_, _| true)[0];
+        let flows = [((NodeId(2), flow.id), Span::secs(5))].into();
+        ingress.directory.set_stranded(Stranded { flows, ..Stranded::default() });
+        ingress.wait(1);
+        assert_eq!(ingress.send(segment()), expected);
+    }
 }
