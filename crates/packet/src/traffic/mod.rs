@@ -72,9 +72,10 @@ pub struct Traffic {
     pub sessions: Sessions,
     flows: Arc<RateTable<FlowKey, FlowHeaders>>,
     senders: Arc<RateTable<SenderKey>>,
-    /// Where first fragments leave their flows, and their anycast connections.
+    /// Where first fragments leave their flows, their anycast connections, and whether they went to a standby.
     fragments: Fragments,
     connection_fragments: Fragments,
+    standby_fragments: Fragments,
     carried: Carried,
     diverted: Diverted,
     quotas: Quotas,
@@ -149,6 +150,7 @@ impl Traffic {
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
             connection_fragments: Fragments::new(),
+            standby_fragments: Fragments::new(),
             carried: Carried::new(),
             diverted: Diverted::new(limit * Self::CONNECTIONS_PER_FLOW, mirror),
             quotas: Quotas::new(),

@@ -74,7 +74,7 @@ impl Recorder {
         standby: NodeId,
         packet: &IpPacket<'_>,
     ) -> Server {
-        let Traffic { flows, diverted, fragments, classes, tenants, .. } = &*self.traffic;
+        let Traffic { flows, diverted, fragments, standby_fragments, classes, tenants, .. } = &*self.traffic;
         let (stranded, dissection) = (view.prefixes.stranded(), Dissection::of(packet));
         let flow = flow_of(fragments, &dissection);
         let (here, there) = ((node, flow), (standby, flow));
@@ -98,7 +98,9 @@ impl Recorder {
         // Those of an anycast address have their own table.
         let segment =
             packet.tcp_flags().filter(|_| !is_anycast).map(|it| (self.traffic.connection_key(packet), it));
-        if segment.is_some_and(|(key, flags)| diverted.follow(now, key, flags, standby)) {
+        // Only a first fragment has the ports and flags to choose by.
+        let all_leave = |leaves: bool| standby_fragments.share(dissection.fragments(), leaves.into()) != 0;
+        if segment.is_some_and(|(key, flags)| diverted.follow(now, key, flags, standby)) && all_leave(true) {
             return Server { node: standby, ..server };
         }
         let is_stranded = is_silent
@@ -109,7 +111,7 @@ impl Recorder {
             };
         let leaves =
             is_stranded && segment.is_none_or(|(key, flags)| diverted.insert(now, key, flags, standby));
-        let node = if leaves { standby } else { node };
+        let node = if all_leave(leaves) { standby } else { node };
         let leaves_its_node = is_anycast && (is_silent || returns) && opens != Some(true);
         if leaves_its_node {
             self.traffic.connections.relocate(now, self.traffic.connection_key(packet), node);

@@ -4,7 +4,7 @@ use neap_core::{FlowKind, NodeId, Priority, Span};
 use neap_packet::Stranded;
 
 use super::{ACK, FIN, Ingress, SYN};
-use crate::classes::ported;
+use crate::classes::{fragments, ported};
 use crate::sources::packet;
 
 impl Ingress {
@@ -171,4 +171,19 @@ fn a_servers_session_that_falls_silent_keeps_its_gateway() {
         ingress.wait(1);
         assert_eq!(ingress.send(segment()), expected);
     }
+}
+
+#[test]
+fn a_datagrams_fragments_all_go_where_its_service_does() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    let gateways = |ingress: &mut Ingress, id: u8, port| {
+        let datagram = ported([40_000 + u16::from(id), port], &[0; 200]);
+        fragments(["10.0.0.1", "10.60.0.7"], id, &datagram).map(|it| ingress.send(it))
+    };
+    assert_eq!(gateways(&mut ingress, 1, 5060), [2, 2]);
+    let port = ingress.traffic.flows(ingress.now)[0].services.unwrap().ports[1];
+    let kinds = [(NodeId(2), FlowKind::Service(port))].into();
+    ingress.directory.set_stranded(Stranded { kinds, ..Stranded::default() });
+    ingress.wait(1);
+    assert_eq!([(2, 5060), (3, 80)].map(|(id, port)| gateways(&mut ingress, id, port)), [[3, 3], [2, 2]]);
 }
