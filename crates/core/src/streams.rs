@@ -51,6 +51,12 @@ impl FlowSent {
         (ticks & !(ticks << 1)).count_ones() > 1
     }
 
+    /// Whether it has sent in a tick after that of `from`, up to that of `until`.
+    pub fn has_sent_between(&self, from: Time, until: Time) -> bool {
+        let ago = |time| Self::tick(self.last_packet).saturating_sub(Self::tick(time)).min(64) as u32;
+        self.ticks.unbounded_shr(ago(until)).trailing_zeros() + ago(until) < ago(from)
+    }
+
     /// How many times it has sent after `time`, with at least a tick's pause between them.
     pub fn bursts_after(&self, time: Time) -> u32 {
         let later = Self::tick(self.last_packet).saturating_sub(Self::tick(time)).min(63);

@@ -4,6 +4,7 @@ use neap_core::{Span, Time};
 
 use crate::last_resorts::{TWO_WAYS, is_for_3, share_lost, with_a_thin_stream};
 use crate::network::{Network, StreamId};
+use crate::restarts::narrow;
 
 const REPAIR: Span = Span::secs(10);
 
@@ -85,6 +86,27 @@ fn queries_that_are_lost_by_chance_make_no_service_dark() {
             assert_eq!(network.why(1, "node3").unwrap().dark_paths.len(), 0, "at a loss of {loss}");
         }
     }
+}
+
+/// The polls take the short way, and overtake dozens of queries.
+#[test]
+fn queries_that_are_under_way_on_a_long_detour_make_no_service_dark() {
+    let mut network = Network::new(4, &[]);
+    network.plug_delayed(&[(1, 2, 2), (2, 3, 2), (1, 4, 120), (4, 3, 120)]);
+    narrow(&mut network, 2, 3, 1.0, 100);
+    network.start_all();
+    network.run_for(REPAIR);
+    for _ in 0..60 {
+        let queries = network.stream(1, 3, 1000);
+        (network[queries].every, network[queries].call_length) = (Span::millis(150), 1);
+        network.run_for(Span(2500));
+    }
+    network.run_for(REPAIR);
+    for _ in 0..40 {
+        network.run_for(Span::secs(3));
+        assert_eq!(network.why(1, "node3").unwrap().dark_paths.len(), 0, "{}", network[1].change_log);
+    }
+    assert!(network[1].change_log.contains("detour 3"));
 }
 
 #[test]

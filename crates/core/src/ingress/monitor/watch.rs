@@ -11,7 +11,7 @@ use super::services::{PolledFlow, SilentServices};
 use crate::ingress::faults::Victims;
 use crate::ingress::probes::{Probes, is_same, steps};
 use crate::link::NEARLY_FAILED;
-use crate::map::Step;
+use crate::map::{Step, length};
 use crate::node::Node;
 use crate::wire::{Body, Hop, PathSkew, Poll, Probe, Purpose, Receipt};
 use crate::{
@@ -26,6 +26,8 @@ const URGENT_EVERY: Span = Span::millis(700);
 const URGENT_FOR: Span = Span::secs(8);
 /// How long a receipt is waited for. That doubles twice if none comes, as when a crowded stream drops polls.
 const ANSWERED_WITHIN: Span = Span::millis(3500);
+/// A poll follows the vector, and may overtake what was sent on a detour this long before it, or longer if the detour is.
+const OVERTAKES_BY: Span = Span::millis(550);
 /// Traces must have shown the same path for this long.
 const SAME_PATH_FOR: Span = Span::millis(1200);
 /// A queue or a relay's delay of this length may come with loss that is the load's doing.
@@ -334,17 +336,17 @@ impl Watch {
         if tested.0 > 0 {
             node.allowances.troubled.spend(node.now, tested.0 as usize * PathTest::COUNTED_BYTES);
         }
-        let mut missed = BTreeSet::new();
+        let mut missed = BTreeMap::new();
         for &(index, silence) in &receipt.silent {
             let is_missed = |it: &&PolledFlow| silence > node.now - it.sent.last_packet;
             let Some(flow) = polled.flows.get(usize::from(index)).filter(is_missed) else { continue };
-            missed.insert(usize::from(index));
+            let arrived = Time(node.now.0.saturating_sub(silence.0));
+            missed.insert(usize::from(index), self.may_be_under_way(flow, arrived, polled.at));
             if usize::from(index) < polled.ended {
                 continue;
             }
             let (key, latest) = ((flow.path, flow.id), (polled.at, flow.sent.packets));
             let known = before.get(&key).filter(|it| silence > node.now - it.first.0);
-            let arrived = Time(node.now.0.saturating_sub(silence.0));
             let (first, early_tries) = known
                 .map_or((latest, flow.sent.bursts_after(arrived.max(self.steady_since))), |it| {
                     (it.first, it.early_tries)
@@ -361,17 +363,24 @@ impl Watch {
         Some(tested)
     }
 
-    /// `missed` has the indices of the flows whose last packets have not arrived.
-    fn hear_of_services(&mut self, polled: &Polled, missed: &BTreeSet<usize>, receipt: &Receipt) {
+    /// Whether the poll that left `at` that time may have overtaken all that the flow has sent since a packet `arrived`.
+    fn may_be_under_way(&self, flow: &PolledFlow, arrived: Time, at: Time) -> bool {
+        let traced = self.traces.get(&flow.path).map_or(Metric::ZERO, |it| length(&it.steps).plain());
+        let lead = OVERTAKES_BY.max(Span(traced.0.into()) * 3 / 2);
+        flow.path != PathId::VECTOR && !flow.sent.has_sent_between(arrived, Time(at.0.saturating_sub(lead.0)))
+    }
+
+    /// `missed` has the indices of the flows whose last packets have not arrived, and whether those may be under way.
+    fn hear_of_services(&mut self, polled: &Polled, missed: &BTreeMap<usize, bool>, receipt: &Receipt) {
         if self.steady_since > polled.at {
             self.services = SilentServices::default();
         }
         // A full receipt says nothing of the flows after its last.
         let told = receipt.silent.get(Receipt::MOST_SILENT - 1).map_or(usize::MAX, |it| it.0.into());
-        let arrived = polled.flows.iter().enumerate().take(told).filter(|it| !missed.contains(&it.0));
-        let silent: Vec<_> = missed.iter().map(|&index| polled.flows[index]).collect();
+        let arrived = polled.flows.iter().enumerate().take(told).filter(|it| !missed.contains_key(&it.0));
+        let silent: Vec<_> = missed.iter().filter(|it| !it.1).map(|it| polled.flows[*it.0]).collect();
         self.services.observe(polled.at, &silent, arrived.map(|it| *it.1));
-        let running = missed.range(polled.ended..).map(|&index| polled.flows[index]);
+        let running = missed.range(polled.ended..).map(|it| polled.flows[*it.0]);
         self.missed = running.filter(|it| it.services.is_some()).take(Receipt::MOST_SILENT / 2).collect();
     }
 
