@@ -194,6 +194,7 @@ impl Witness {
 pub(super) struct Test {
     pub(super) steps: Vec<Step>,
     pub(super) witness: Witness,
+    pub(super) began: Time,
     /// The packets sent and lost. `None` until the first receipt, which may count those of the test before.
     pub(super) tally: Option<(u32, u32)>,
 }

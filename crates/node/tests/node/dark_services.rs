@@ -72,6 +72,23 @@ fn a_service_that_has_paused_keeps_no_path_closed_and_leaves_it_again() {
 }
 
 #[test]
+fn a_service_that_has_become_sparse_keeps_only_a_path_closed_that_still_drops_it() {
+    for is_mended in [true, false] {
+        let (mut network, calls) = with_calls(1);
+        drop_calls(&mut network);
+        network[calls].every = Span::secs(20);
+        if is_mended {
+            network.wire(1, 2).drop_if(|_| false);
+        }
+        let steady = network.stream(1, 3, 200);
+        network[steady].every = Span::millis(20);
+        let lost = share_lost(&mut network, calls, REPAIR * 18 + Span::secs(5));
+        assert_eq!((lost, is_on_short_path(&network, calls)), (0.0, is_mended), "{}", network[1].change_log);
+        assert!(!is_mended || is_on_short_path(&network, steady), "{}", network[1].change_log);
+    }
+}
+
+#[test]
 fn queries_that_are_lost_by_chance_make_no_service_dark() {
     for loss in [0.02, 0.1, 0.25] {
         let (mut network, _) = with_a_thin_stream(&[(1, 2, 2), (2, 3, 2), (2, 4, 30), (4, 3, 30)]);

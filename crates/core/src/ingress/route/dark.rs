@@ -16,7 +16,7 @@ use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
 use crate::routes::spans_last_resort;
-use crate::{Cause, Event, Flow, Metric, PathId, Span, Time};
+use crate::{Cause, Event, Flow, FlowKind, Metric, PathId, Span, Time};
 
 /// A route leaves at most this many dark paths within one hold. If all are dark, the fault is hardly theirs.
 const MOST_FAULTS: usize = 4;
@@ -39,6 +39,8 @@ const KEPT_AT_MOST: Span = Span::secs(3600);
 const EARLY_RETURN_EVERY: Span = Span::secs(600);
 /// A test takes this many packets, and passes if it loses at most a fifth.
 const TEST_PACKETS: u32 = 10;
+/// While only some services may test a path, all other flows wait for them. Such a test makes do with the packets of this time.
+const SERVICES_TEST_FOR: Span = Span::secs(10);
 /// The most routes that run a test at once. Together they use under half of the allowance for links in trouble.
 const MOST_TESTS: usize = 6;
 
@@ -227,6 +229,7 @@ impl Route {
             *test = next.map(|(witness, fault)| Test {
                 steps: fault.next_test(&graph, self.dest),
                 witness,
+                began: now,
                 tally: None,
             });
         }
@@ -256,7 +259,10 @@ impl Route {
         let (sent, lost) =
             test.tally.map_or((0, 0), |it| (it.0.saturating_add(sent), it.1.saturating_add(lost)));
         test.tally = Some((sent, lost));
-        let Some(test) = self.faults.test.take_if(|_| sent >= TEST_PACKETS) else { return };
+        let is_of_services = matches!(test.witness.kinds[..], [FlowKind::Service(_), ..]);
+        let needed =
+            if is_of_services && node.now - test.began >= SERVICES_TEST_FOR { 1 } else { TEST_PACKETS };
+        let Some(test) = self.faults.test.take_if(|_| sent >= needed) else { return };
         let passed = lost <= sent / 5;
         for fault in self.faults.known.iter_mut().filter(|fault| fault.is_tested_by(&test.witness)) {
             if fault.lies_on(&test.steps) {
