@@ -8,14 +8,14 @@
 
 **Fix.** The meter of each flow and sender keeps the peaks of a rate that is smoothed over 50 ms, for three periods of 10 s. Shortcuts and changes of the next hop claim the highest, at relays too. A flow whose peak is well over a tunnel's capacity in two of the periods leaves that tunnel by itself. That also covers one which began there.
 
-**What failed.** Another tester, a Claude model, found two regressions on real daemons. The peaks of all flows were added up, so 12 of 14 video flows stayed on a slow path beside an empty line. They now share the room for one burst. And a line that bursts exceed counted as failed, so a flow that only queued there was moved to a tunnel that lost 20%. It now counts as 50 ms longer.
+**What failed.** Another tester, a Claude model, found two regressions on real daemons. The peaks of all flows were added up, so 12 of 14 video flows stayed on a slow path beside an empty line. They now share the room for one burst. And a line that bursts exceed counted as failed, so a flow that only queued there was moved to a tunnel that lost 20%. It then counted as 50 ms longer, which still moved a video flow that lost nothing from 1 ms to 45. Since the fix of [bug 1111](bug-1111-bursts-bar-a-shortcut.md), only a line that loses packets is left, at the price of that loss.
+The meter also took eight packets off every burst, and so underrated a long one by a third. `nor_does_a_relay_move_it_there` failed for that on most seeds but its own. The peak is now at least the rate that a deep queue needs.
 
 **Not chosen.** Using the peak as the flow's rate everywhere would make relief move far too little of a crowd of bursty flows.
 
 **Cost.** Each entry of the flow table has 20 more bytes, which change at most every 8 ms. Traffic that has fallen still claims its old rate for up to 30 s. A route with a bursty flow probes its path every 6 s.
 
-**What is left.** Relief from an overload still claims the mean rate, and a repair claims nothing. Either can put such a flow on a narrow line until its hold ends. A flow stays on such a line if every other way costs 50 ms more, since nothing tells its ingress whether the bursts are lost or only wait. Bursts of different flows that coincide can overflow a shortcut.
+**What is left.** Relief from an overload still claims the mean rate, and a repair claims nothing. Either can put such a flow on a narrow line until its hold ends. Bursts of different flows that coincide can overflow a shortcut.
 
 **Tests.** Those in `crates/node/tests/node/paused_flows.rs`. `no_flow_is_moved_onto_a_line_that_its_bursts_overflow` failed before. The tester's case lost nothing in three runs, nor did its control.
-Two are expected to fail. `so_it_does_if_its_bursts_are_rare` shows lasting loss. `a_flow_stays_on_a_far_shorter_path_on_which_its_bursts_only_queue` shows a regression of this fix: a video flow that loses nothing is moved from 1 ms to 45. [Bug 1111](bug-1111-bursts-bar-a-shortcut.md) is another.
-A test in which the other way takes 250 ms lost packets after 100 s on only 6 of 24 seeds, and was not kept. We guess that the price of the loss moves the flow on the others.
+`so_it_does_if_its_bursts_are_rare` is expected to fail, and shows lasting loss.

@@ -10,4 +10,4 @@
 
 **Cost.** A plan searches once more for each set of bars.
 
-**Tests.** `a_sound_flow_returns_to_a_path_that_drops_another` failed before. So did `a_flow_that_is_barred_from_a_road_keeps_no_other_off_it`, which covers `shed`.
+**Tests.** `a_sound_flow_returns_to_a_path_that_drops_another` failed before. So did `a_flow_that_is_barred_from_a_road_keeps_no_other_off_it`, which covers `shed`. The first had to be mended: its filter by size dropped the tunnel's own probes too, so the whole tunnel was avoided. It now drops by port, beside other traffic, as in the tester's case.

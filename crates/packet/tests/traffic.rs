@@ -484,3 +484,13 @@ fn calls_that_start_together_stop_at_the_quota() {
         assert!((7..=11).contains(&direct), "{direct} calls, {apart_ms} ms apart");
     }
 }
+
+#[test]
+fn a_path_that_returns_to_the_list_of_quotas_is_as_full_as_it_was() {
+    let quota = 50_000.try_into().unwrap();
+    let mut ingress =
+        Ingress::new(1 << 16, detours(0).map(|it| Detours { metered: vec![(VECTOR, quota)], ..it }));
+    ingress.stream(1, 1000, MS * 10, 100);
+    ingress.detours.as_mut().unwrap().quotas = vec![(VECTOR, Some(quota)), (PathId(1), None)];
+    assert_eq!(ingress.send(2, 1000), PathId(1));
+}
