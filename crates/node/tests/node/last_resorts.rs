@@ -297,6 +297,21 @@ fn a_dark_path_is_not_tested_with_a_flow_that_passes_it() {
 }
 
 #[test]
+fn a_dark_flow_that_is_alone_under_its_label_takes_no_sound_one_along() {
+    let protect = "[[class]]\nname = 'calls'\nmatch = [{ dscp = [10] }]\nprotect = true\n";
+    let (mut network, sound) = configured(THREE_WAYS, 2, protect);
+    let (dark, other) = (network.stream(1, 3, 700), network.stream(1, 2, 200));
+    (network[dark].every, network[dark].tos, network[other].every) = (Span::millis(100), 10 << 2, Span(1250));
+    network[dark].first_source_port += 1;
+    network.run_for(REPAIR);
+    network.wire(1, 2).drop_if(|it| is_for_3(it) && it.bytes.len() > 700);
+    network.run_for(REPAIR);
+    assert!(share_lost(&mut network, dark, REPAIR * 12) < 0.01);
+    let delay = network[sound].arrived.last_key_value().unwrap().1.delay;
+    assert!(delay < Span::millis(6), "{delay:?}\n{}", network[1].change_log);
+}
+
+#[test]
 fn a_suspect_that_the_flows_still_cross_refuses_no_drain() {
     let tunnels = [(1, 2, 2), (2, 3, 2), (2, 4, 5), (4, 3, 5), (2, 5, 15), (5, 3, 15)];
     let (mut network, _) = with_a_thin_stream(&tunnels);

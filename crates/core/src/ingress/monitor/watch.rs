@@ -49,6 +49,8 @@ pub(in crate::ingress) struct DarkPath {
     pub victims: Victims,
     /// The least share that arrives of any dark stream.
     pub passing: f64,
+    /// The streams of any path that have been seen to arrive meanwhile.
+    pub sound: Vec<StreamId>,
 }
 
 /// A poll that awaits its receipt.
@@ -428,7 +430,12 @@ impl Watch {
                 }
             }
             let passing = dark.map(|it| it.1.passing()).fold(1.0, f64::min);
-            (!victims.is_empty()).then(|| DarkPath { id, steps: traced.steps.clone(), victims, passing })
+            let sound = self
+                .accounts
+                .iter()
+                .filter(|(_, it)| it.has_delivered_since(first) && it.suspected_since().is_none());
+            let (steps, sound) = (traced.steps.clone(), sound.map(|it| *it.0).collect());
+            (!victims.is_empty()).then_some(DarkPath { id, steps, victims, passing, sound })
         };
         self.traces.iter().filter_map(verdict).collect()
     }
