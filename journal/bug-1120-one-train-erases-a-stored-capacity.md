@@ -8,6 +8,6 @@
 
 **Fix.** The state keeps that bound too. Distrusting every short train was dropped on paper, as a line that has truly grown would be found later.
 
-**Test.** `the_stored_capacity_of_a_line_that_has_grown_keeps_no_lost_traffic_off_it` failed before with that seed, and is unchanged.
+**Test.** `the_stored_capacity_of_a_line_that_has_grown_keeps_no_lost_traffic_off_it` failed before with that seed, and is unchanged. `a_limit_is_kept_for_the_next_run_until_a_second_train_has_refuted_it` was written after the fix. Ending the load at 160 other moments showed the fault on only one seed of 13. It was not run on real daemons.
 
 **Cost.** A line that grows just before a stop starts from its old capacity, as one does that grows just after.

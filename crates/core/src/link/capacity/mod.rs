@@ -642,4 +642,17 @@ mod tests {
         capacity.measure(now, 1e6);
         assert!(capacity.usage(now).measuring);
     }
+
+    #[test]
+    fn a_limit_is_kept_for_the_next_run_until_a_second_train_has_refuted_it() {
+        let line = |rate| estimate::Line { rate, exact: true };
+        let mut capacity = Capacity::new(Time(0), None, false);
+        capacity.bottleneck.line = line(100.0);
+        capacity.bottleneck.meet(Time(0), Limit::exclusive(100.0));
+        let limits = [0, 3].map(|seconds| {
+            capacity.bottleneck.hear_train(Time(0) + Span::secs(seconds), line(250.0), None);
+            (capacity.limit(), capacity.limit_to_keep())
+        });
+        assert_eq!(limits, [(None, Some(100.0)), (None, None)]);
+    }
 }
