@@ -117,11 +117,13 @@ fn a_crowd_of_sessions_in_a_triangle_leaves_its_full_queue() {
     });
 }
 
+/// The same draws with no allowance, and then many more.
 #[test]
 #[should_panic(expected = "known issue: no_herding in crowd-in-a-triangle")]
 fn so_does_it_whichever_flows_are_picked() {
+    let failed = runs("crowd-in-a-triangle", 0..DRAWS).find_first(|run| !run.1.is_empty());
+    assert!(failed.is_none(), "known issue: {} in crowd-in-a-triangle", failed.unwrap().1.join(" and "));
     never_fails("crowd-in-a-triangle", "no_herding");
-    keeps_every_verdict("crowd-in-a-triangle");
 }
 
 #[test]
