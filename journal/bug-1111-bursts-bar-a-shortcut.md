@@ -20,6 +20,6 @@ The receipts then judge the line. If the flow's stream loses packets in both hal
 
 **Cost.** If the queue is too short, the flow loses part of each burst for a hold, and up to about 90 s. Before, it was never moved there. Each entry of the flow table has 16 more bytes.
 
-**What is left.** The loss of a stream is not told apart by flow. So a line that loses over 0.2% by chance fails every trial, and bursts that lose under 0.2% of their stream pass. A restart of the ingress forgets the verdicts.
+**What is left.** The loss of a stream is not told apart by flow. So a line that loses over 0.2% by chance fails every trial, and bursts that lose under 0.2% of their stream pass. A flow that came to the line without a trial prices the loss by its share of the whole stream, and may stay. A restart of the ingress forgets the verdicts.
 
-**Tests.** `a_flow_takes_a_far_shorter_path_on_which_its_bursts_only_queue` and `a_flow_stays_on_a_far_shorter_path_on_which_its_bursts_only_queue` were expected to fail, and pass. They now try more cases, and allow for [bug 1135](bug-1135-burst-passes-for-overload.md), which has its own test. `a_flow_gives_up_a_far_shorter_path_for_good_if_that_loses_its_bursts` and the tests beside it guard against lasting loss.
+**Tests.** `a_flow_takes_a_far_shorter_path_on_which_its_bursts_only_queue` and `a_flow_stays_on_a_far_shorter_path_on_which_its_bursts_only_queue` were expected to fail, and pass. They now try more cases, and allow for [bug 1135](bug-1135-burst-passes-for-overload.md), which has its own test. `a_flow_gives_up_a_far_shorter_path_for_good_if_that_loses_its_bursts` and the tests beside it guard against lasting loss. The last four in `paused_flows.rs` show the cost and what is left, and are expected to fail.

@@ -10,8 +10,8 @@
 
 **Not chosen.** The node does not remember which end of a flow sent first. Doing so would cost a look-up for every new flow.
 
-**Cost.** A server's answers stay on a gateway that they cannot reach, as in 0.4.0, even if the other has no firewall. So do calls from a low port to a high one.
+**Cost.** A server's answers stay on a gateway that they cannot reach, as in 0.4.0, even if the other has no firewall (`answers_leave_a_gateway_whose_path_drops_them_for_good`, expected to fail). So do calls from a low port to a high one.
 
-**What is left.** A server on a high port, or one whose client has a low one, still passes for a caller, except in TCP's handshake.
+**What is left.** A server on a high port, or one whose client has a low one, still passes for a caller, except in TCP's handshake (`so_do_the_answers_to_calls_from_low_ports`, expected to fail).
 
 **Tests.** `answers_keep_a_gateway_whose_calls_are_dropped_for_a_while`, `no_answer_goes_to_a_standby_that_has_not_seen_its_call` and `a_servers_session_that_falls_silent_keeps_its_gateway`.

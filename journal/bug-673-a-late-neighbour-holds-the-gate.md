@@ -10,7 +10,7 @@
 
 **Not built.** Adding up the gaps between a neighbour's packets, as the node does with its own stalls, would take a lossy tunnel for a late host.
 
-**Left.** Where a host stands still for most of the time, the gate still waits for up to a minute. Both promises cannot hold there, and Safe restart ranks higher.
+**Left.** Where a host stands still for most of the time, the gate still waits for up to a minute. Both promises cannot hold there, and Safe restart ranks higher. `a_node_that_stands_still_for_half_the_time_relays_within_ten_seconds_of_its_restart` shows it, and is expected to fail.
 
 **Cost.** None was measured. No restart on the collapsed machine of `a_node_that_restarts_on_a_collapsed_machine_relays_nothing_before_it_has_the_tables` relays early.
 

@@ -152,17 +152,29 @@ struct Video {
     from: usize,
     /// A steady flow of 500 small packets a second shares its route.
     has_company: bool,
+    /// The share that the line loses by chance.
+    loss: f64,
 }
 
 impl Video {
-    const FAR: Self =
-        Self { key_frame: 38, direct_ms: 200, at_first_ms: 300, queue_ms: 200, from: 1, has_company: false };
+    const FAR: Self = Self {
+        key_frame: 38,
+        direct_ms: 200,
+        at_first_ms: 300,
+        queue_ms: 200,
+        from: 1,
+        has_company: false,
+        loss: 0.0,
+    };
 
     /// The median delay at the end, the number of key frames that were not whole, and the sender's changes.
     fn play(self, seconds: u64) -> (Span, usize, String) {
         let mut network = Network::new(4, &[(2, 3), (4, 1)]);
         network.plug_delayed(&[(1, 3, self.direct_ms), (1, 2, self.at_first_ms)]);
         narrow(&mut network, 1, 2, 4.0, self.queue_ms);
+        if self.loss > 0.0 {
+            network.lose_at_random(1, 2, self.loss);
+        }
         network.start_all();
         network.run_for(Span::secs(10));
         if self.has_company {
@@ -244,4 +256,42 @@ fn so_it_does_where_it_began() {
     let shallow = Video { queue_ms: 50, at_first_ms: 1, ..Video::FAR };
     shallow.ends_on_the_far_way();
     Video { direct_ms: 45, has_company: true, ..shallow }.ends_on_the_far_way();
+}
+
+#[test]
+#[should_panic(expected = "known issue: a flow's loss is priced by its share of the stream")]
+fn so_it_does_beside_a_steady_flow_if_the_other_way_is_far_longer() {
+    let (delay, damaged, _) =
+        Video { queue_ms: 50, at_first_ms: 1, has_company: true, ..Video::FAR }.play(300);
+    let is_whole = delay < Span::millis(210) && damaged < 75;
+    assert!(is_whole, "known issue: a flow's loss is priced by its share of the stream: {damaged} damaged");
+}
+
+#[test]
+#[should_panic(expected = "known issue: only a flow's own bursts can show how deep a queue is")]
+fn no_flow_loses_packets_by_trying_a_shorter_path() {
+    let (delay, damaged, _) = Video { queue_ms: 50, ..Video::FAR }.play(140);
+    assert!(delay < Span::millis(210));
+    assert_eq!(damaged, 0, "known issue: only a flow's own bursts can show how deep a queue is");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a small gain is worth no trial")]
+fn a_flow_whose_bursts_would_only_queue_takes_a_path_that_gains_under_50_ms() {
+    let video = |key_frame| Video { key_frame, direct_ms: 45, at_first_ms: 70, ..Video::FAR };
+    video(10).is_fast_and_whole();
+    let (delay, damaged, changes) = video(50).play(140);
+    assert_eq!(damaged, 0);
+    assert!(
+        delay < Span::millis(20) || changes.contains("spill"),
+        "known issue: a small gain is worth no trial"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a line's own loss passes for that of the bursts")]
+fn a_flow_whose_bursts_only_queue_keeps_a_far_shorter_path_that_loses_a_little() {
+    let delay = |key_frame| Video { key_frame, has_company: true, loss: 0.006, ..Video::FAR }.play(260).0;
+    assert!(delay(10) < Span::millis(20));
+    assert!(delay(38) < Span::millis(20), "known issue: a line's own loss passes for that of the bursts");
 }

@@ -241,27 +241,55 @@ fn so_do_a_flow_and_a_service_whose_answers_alone_are_dropped() {
     }
 }
 
-/// The network's router is node 3. Node 4 has seen none of its calls, and a firewall there would drop their answers.
 #[test]
 fn answers_keep_a_gateway_whose_calls_are_dropped_for_a_while() {
-    for call_length in [1, 10, usize::MAX] {
-        let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
-        let [.., calls] = [(2, 1, 200), (3, 20, 200), (3, 200, 700)].map(|(from, every_ms, size)| {
-            let stream = network.stream(from, 1, size);
-            network[stream].every = Span::millis(every_ms);
-            stream
-        });
+    assert_eq!([1, 10, usize::MAX].map(|call_length| astray_answers(33_000, call_length)), [0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: only its ports tell an answer")]
+fn so_do_the_answers_to_calls_from_low_ports() {
+    assert_eq!(astray_answers(30_000, 10), 0, "known issue: only its ports tell an answer");
+}
+
+/// The other gateway has no firewall, and would pass them.
+#[test]
+#[should_panic(expected = "known issue: answers keep a gateway that they cannot reach")]
+fn answers_leave_a_gateway_whose_path_drops_them_for_good() {
+    let by_other = |first_port| {
+        let mut network = with_a_thin_stream();
+        let (sound, calls) = (network.stream_to(1, 3, HOST), network.stream(3, 1, 700));
+        network[sound].every = Span::millis(10);
         let calling = &mut network[calls];
-        (calling.source, calling.first_source_port) = (HOST.parse().unwrap(), 33_000);
-        (calling.call_length, calling.is_answered) = (call_length, true);
-        network.wire(1, 4).drop_if(|it| ingress(it) == Some(1) && (700..800).contains(&it.bytes.len()));
-        network.run_for(REPAIR);
-        network.wire(2, 1).drop_if(|it| ingress(it) == Some(3) && it.bytes.len() > 700);
-        network.run_for(REPAIR);
-        network.wire(2, 1).drop_if(|_| false);
-        network.run_for(REPAIR);
-        assert_eq!(network.wire(1, 4).filtered, 0, "calls of {call_length}");
-    }
+        (calling.source, calling.first_source_port) = (HOST.parse().unwrap(), first_port);
+        (calling.every, calling.is_answered) = (Span::millis(200), true);
+        let is_answer = |it: &Datagram| ingress(it) == Some(1) && (700..800).contains(&it.bytes.len());
+        [(2, 3), (1, 4)].into_iter().for_each(|(from, to)| network.wire(from, to).drop_if(is_answer));
+        network.run_for(REPAIR * 2);
+        network.wire(1, 4).filtered
+    };
+    assert!(by_other(30_000) > 0);
+    assert!(by_other(33_000) > 0, "known issue: answers keep a gateway that they cannot reach");
+}
+
+/// The network's router is node 3. Gives the answers to its calls that go to node 4, where a firewall would drop them.
+fn astray_answers(first_port: u16, call_length: usize) -> usize {
+    let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+    let [.., calls] = [(2, 1, 200), (3, 20, 200), (3, 200, 700)].map(|(from, every_ms, size)| {
+        let stream = network.stream(from, 1, size);
+        network[stream].every = Span::millis(every_ms);
+        stream
+    });
+    let calling = &mut network[calls];
+    (calling.source, calling.first_source_port) = (HOST.parse().unwrap(), first_port);
+    (calling.call_length, calling.is_answered) = (call_length, true);
+    network.wire(1, 4).drop_if(|it| ingress(it) == Some(1) && (700..800).contains(&it.bytes.len()));
+    network.run_for(REPAIR);
+    network.wire(2, 1).drop_if(|it| ingress(it) == Some(3) && it.bytes.len() > 700);
+    network.run_for(REPAIR);
+    network.wire(2, 1).drop_if(|_| false);
+    network.run_for(REPAIR);
+    network.wire(1, 4).filtered
 }
 
 #[test]

@@ -281,6 +281,36 @@ fn late_neighbours_behind_bad_tunnels_do_not_keep_a_restarted_node_from_relaying
     }
 }
 
+/// One neighbour's hellos pass its tunnel, and its table is too long to.
+#[test]
+#[should_panic(expected = "known issue: a host that stands still waits long for a table")]
+fn a_node_that_stands_still_for_half_the_time_relays_within_ten_seconds_of_its_restart() {
+    let network = |has_bad_tunnel: bool| {
+        let far = |nth| format!("far{nth}");
+        let mut tunnels = vec![tunnel("a", "relay", 5), tunnel("relay", "b", 5), tunnel("relay", "far0", 5)];
+        tunnels.extend((1..40).map(|nth| tunnel("far0", &far(nth), 5)));
+        let names = ["a", "b"].map(String::from).into_iter().chain((0..40).map(far));
+        let mut nodes: Vec<_> = names.map(|name| json!({"name": name})).collect();
+        nodes.push(json!({"name": "relay", "host": "box"}));
+        let max_bytes = if has_bad_tunnel { 200 } else { 1500 };
+        let file = json!({
+            "name": "test", "duration_s": 90, "nodes": nodes, "tunnels": tunnels, "flows": [flow("a", "b", 1.0)],
+            "hosts": [{"name": "box", "cores": 1, "stall_ms": 200, "stall_every_s": 0.2}],
+            "events": [
+                {"at_s": 19, "do": "set", "a": "relay", "b": "far0", "max_bytes": max_bytes},
+                {"at_s": 20, "do": "kill", "node": "relay"},
+                {"at_s": 20.5, "do": "start", "node": "relay"},
+            ],
+        });
+        Scenario::from_json(&file.to_string()).unwrap()
+    };
+    let is_late = |report: &Report| {
+        assert_eq!(report.early_transit, 0, "{report}");
+        report.last_minute.loss > 0.1
+    };
+    assert!(!is_caused(network, is_late), "known issue: a host that stands still waits long for a table");
+}
+
 #[test]
 #[should_panic(expected = "known issue: a stall passes for a failure")]
 fn no_route_flaps_between_two_relays_that_stall() {
