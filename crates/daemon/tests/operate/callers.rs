@@ -600,18 +600,31 @@ fn the_strict_filter_in_nftables_passes_a_lan_that_a_rule_of_the_operators_sends
     world.run(2, "ping -c1 -w20 -I 20.0.0.2 10.60.1.9");
 }
 
-#[test]
-#[should_panic(expected = "known issue: such a caller gets no mark")]
-fn a_port_that_leads_into_the_overlay_answers_behind_a_strict_filter() {
+/// Whether a port that leads to this target answers behind a strict filter, as it does behind a loose one.
+fn answers_behind_a_strict_filter(table: &str, target: &str) -> bool {
     let _together = together();
-    let world = network("", "30.0.3.9");
-    let _server = world.serve(3, 80, "exec socat TCP6-LISTEN:80,fork SYSTEM:'echo welcome'");
-    world.run(1, &PUBLISH.replace("10.60.1.9", "10.9.0.3"));
+    let world = crate::exit_seal::client(table);
+    let _servers =
+        [2, 3].map(|it| world.serve(it, 80, "exec socat TCP6-LISTEN:80,fork SYSTEM:'echo welcome'"));
+    world.run(1, &PUBLISH.replace("10.60.1.9", target));
     world.run(1, "nft 'table ip n { chain c { type nat hook postrouting priority 100; ct status dnat masquerade; }; }'");
     world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
     world.browses_by_the_exit();
     until_answered(&world, &WEB[..1]);
     world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=1 net.ipv4.conf.to2.rp_filter=1");
     world.neap(1, "reload");
-    assert!((0..3).any(|_| answers_from_afar(&world, WEB[0])), "known issue: such a caller gets no mark");
+    let is_answered = (0..9).any(|_| answers_from_afar(&world, WEB[0]));
+    world.browses_by_the_exit();
+    is_answered
+}
+
+#[test]
+fn a_port_that_leads_into_the_overlay_answers_behind_a_strict_filter() {
+    assert!(["", "table = 78"].iter().all(|table| answers_behind_a_strict_filter(table, "10.9.0.3")));
+}
+
+#[test]
+#[should_panic(expected = "known issue: such a caller gets no mark")]
+fn so_does_one_that_leads_through_the_exit() {
+    assert!(answers_behind_a_strict_filter("", SERVERS[0]), "known issue: such a caller gets no mark");
 }

@@ -94,6 +94,8 @@ pub enum Field {
     /// `u32`.
     FibDaddrOif,
     FibDaddrOifName,
+    /// The same, for a lookup with the packet's mark.
+    MarkedFibDaddrOifName,
     /// `u32`: the interface that the packet came by if a route leads there to its source, and otherwise 0.
     ReversePath,
     /// The same, for a lookup with the packet's mark.
@@ -234,6 +236,7 @@ impl Field {
             Self::FibDaddrType => fib(daddr, address_type),
             Self::FibDaddrOif => fib(daddr, oif),
             Self::FibDaddrOifName => fib(daddr, oif_name),
+            Self::MarkedFibDaddrOifName => fib(daddr | mark, oif_name),
             Self::ReversePath => fib(saddr | iif, oif),
             Self::MarkedReversePath => fib(saddr | mark | iif, oif),
             Self::Ipsec => meta(MetaKey::Secpath),

@@ -156,7 +156,7 @@ impl Marking<'_> {
     }
 
     /// Marks the answers of a port that DNAT publishes. A caller's own packet is marked only if a reverse-path filter
-    /// would drop it otherwise, and never if DNAT sends it on into the overlay.
+    /// would drop it otherwise, and never if the mark would lead it past the exit.
     fn arriving(&self) -> [Chain; 3] {
         let mut rules = forget_copied_marks();
         rules.extend(self.marked_by_others().map(Rule::accept));
@@ -179,6 +179,9 @@ impl Marking<'_> {
             Rule::new().differs(Field::ReversePath, 0_u32).accept(),
             mark(Rule::new().is(Field::FibDaddrType, LOCAL), Marks::OUTSIDE),
             mark(elsewhere(Rule::new()), Marks::OUTSIDE),
+            // Another node's address is in the overlay with the mark too.
+            Rule::new().set_bits(Field::Mark, Marks::MASK, Marks::OUTSIDE.value),
+            unmark(Rule::new().differs(Field::MarkedFibDaddrOifName, self.device)),
         ];
         [
             Chain::new("to_lan", to_lan),
