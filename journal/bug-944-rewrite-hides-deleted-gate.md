@@ -11,4 +11,4 @@
 **Test.** `a_rewrite_does_not_hide_that_the_gate_was_deleted_just_before_it`, which was not run on the old code.
 
 **Cost.** Calls from an outside address are refused for the moment in which a new rule moves the gate.
-`a_change_of_the_rules_refuses_no_call_from_an_outside_address` is expected to fail. A fixed gate with a moving jump to it was dropped on paper: with only that jump deleted, an IPv6 socket that names the uplink would meet the operator's rule and still have the proof.
+`a_change_of_the_rules_refuses_no_call_from_an_outside_address` is expected to fail. It first had to hit that moment by chance, and now tries the call at each of the daemon's system calls. A fixed gate with a moving jump to it was dropped on paper: with only that jump deleted, an IPv6 socket that names the uplink would meet the operator's rule and still have the proof.

@@ -2,7 +2,9 @@
 
 use std::net::{SocketAddr, UdpSocket};
 
+use nix::sys::ptrace;
 use nix::sys::signal::Signal;
+use nix::sys::wait::{WaitPidFlag, waitpid};
 use socket2::{Domain, Socket, Type};
 
 use crate::exit_table::{ANY, OUTSIDE};
@@ -519,10 +521,25 @@ fn a_change_of_the_rules_refuses_no_call_from_an_outside_address() {
     let socket = world.within(1, || UdpSocket::bind((OUTSIDE[0], 0)).unwrap());
     let passes = || socket.send_to(b"x", (SERVERS[0], 9)).is_ok();
     world.until("the call passes", passes);
-    let script = "for it in $(seq 100); do for verb in add delete; do
-        ip rule $verb priority 50 from 10.77.0.1 lookup 9; sleep 0.2; done; done";
-    let mut changes = world.spawn(1, script);
-    while changes.0.try_wait().unwrap().is_none() {
-        assert!(passes(), "known issue: no proof counts while the gate moves");
+    // The call is tried at each system call of the thread that changes the kernel, so no moment is missed.
+    let thread = world.thread(1, "kernel");
+    let await_stop = || waitpid(thread, Some(WaitPidFlag::__WALL)).unwrap();
+    ptrace::seize(thread, ptrace::Options::empty()).unwrap();
+    ptrace::interrupt(thread).unwrap();
+    await_stop();
+    let mut refusals = 0;
+    for verb in ["add", "delete"] {
+        world.run(1, &format!("ip rule {verb} priority 50 from 10.77.0.1 lookup 9"));
+        std::thread::scope(|scope| {
+            let reload = scope.spawn(|| world.neap(1, "reload"));
+            while !reload.is_finished() {
+                ptrace::syscall(thread, None).unwrap();
+                await_stop();
+                refusals += usize::from(!passes());
+            }
+        });
     }
+    ptrace::detach(thread, None).unwrap();
+    world.until("the call passes again", passes);
+    assert_eq!(refusals, 0, "known issue: no proof counts while the gate moves");
 }
