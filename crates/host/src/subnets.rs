@@ -288,8 +288,10 @@ impl Subnets {
                     routes.filter(|it| family(it.0.prefix) == family(exit)).map(|it| it.0.table),
                 )
             };
-            let dead = &tables(false) - &tables(true);
-            if let Some(tables) = self.client_marks.tables(now, exit, &dead, &mut asker, nftables) {
+            let working = tables(true);
+            let dead = &tables(false) - &working;
+            if let Some(tables) = self.client_marks.tables(now, exit, (&working, &dead), &mut asker, nftables)
+            {
                 taken[usize::from(exit.addr().is_ipv6())].get_or_insert_with(BTreeSet::new).extend(tables);
             }
         }

@@ -524,21 +524,61 @@ fn such_an_exit_returns_when_its_firewall_fails_over_to_an_unused_mark() {
     world.run(1, "ping -c1 -w5 20.0.0.1");
 }
 
-#[test]
-#[should_panic(expected = "known issue: the host's own way may be a proxy's")]
-fn the_hosts_own_default_route_keeps_no_exit_whose_clients_may_not_take_it() {
-    let _together = together();
+const VPN: &str = "ip route add default via 30.0.3.2 table 101; ip route add default via 2b00:3::2 table 101";
+const LOSE_VPN: &str = "for v in -4 -6; do ip $v route flush table 101; done";
+
+/// One rule leads the exit's clients to a VPN's table, and the next refuses them.
+fn behind_a_kill_switch() -> World {
     let world = network("", "30.0.3.9");
-    let way = "ip route add default via 30.0.3.2 table 101; ip route add default via 2b00:3::2 table 101";
-    world.run(3, way);
+    world.run(3, VPN);
     world.run(
         3,
         "for v in -4 -6; do ip $v rule add priority 9 iif neap0 lookup 101; ip $v rule add priority 10 iif neap0 prohibit; done",
     );
+    world.neap(3, "reload");
     world.browses_by_the_exit();
-    world.run(3, "for v in -4 -6; do ip $v route flush table 101; done; sleep 7");
+    world
+}
+
+#[test]
+fn the_hosts_own_default_route_keeps_no_exit_whose_clients_may_not_take_it() {
+    let _together = together();
+    let mut world = behind_a_kill_switch();
+    world.run(3, LOSE_VPN);
+    world.until_refused(1, &SERVERS);
+    world.stop(3);
+    world.start(3);
+    world.until("it is back", || world.way(1, "10.9.0.3") == "overlay");
+    world.run(3, "sleep 7");
+    world.until_refused(1, &SERVERS);
+    world.run(3, VPN);
+    world.browses_by_the_exit();
+}
+
+#[test]
+fn but_it_keeps_one_that_has_a_proxy_beside_the_lost_way() {
+    let _together = together();
+    let world = behind_a_kill_switch();
+    let redirect = "nft 'table inet m { chain c { type nat hook prerouting priority -100; iifname neap0 tcp dport 443 redirect; }; }'";
+    world.run(3, &format!("{redirect}; {LOSE_VPN}; sleep 7"));
+    assert_eq!(SERVERS.map(|it| world.way(1, it)), ["overlay"; 2]);
+}
+
+#[test]
+fn an_exit_stays_whose_table_has_only_the_allowed_networks() {
+    assert!(serves_before_a_refusal(
+        "ip route add 20.0.0.0/24 via 30.0.3.2 table 101; ip rule add priority 100 iif neap0 lookup 101"
+    ));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the host's own way may be a proxy's")]
+fn an_exit_behind_a_kill_switch_withdraws_if_the_vpn_takes_its_rule_along() {
+    let _together = together();
+    let world = behind_a_kill_switch();
+    world.run(3, &format!("for v in -4 -6; do ip $v rule delete priority 9; done; {LOSE_VPN}; sleep 7"));
     let ways = SERVERS.map(|it| world.way(1, it));
-    world.run(3, way);
+    world.run(3, "for v in -4 -6; do ip $v rule delete priority 10; done");
     world.browses_by_the_exit();
     assert_eq!(ways, ["refused"; 2], "known issue: the host's own way may be a proxy's");
 }

@@ -28,6 +28,8 @@ pub struct ClientMarks {
     /// What those counters held at the start is known from the last run.
     has_recalled: bool,
     usage: BTreeMap<Version, Usage>,
+    /// See [`Memory::clients_tables`].
+    last_tables: BTreeSet<(u32, bool)>,
     /// How many looks in a row have learned the fate of no probe.
     blind_looks: BTreeMap<Version, u8>,
     /// The last look has found a way out that may not be the clients'. No notice tells if the firewall moves them there.
@@ -40,7 +42,7 @@ fn chain(version: Version, marks: Marks) -> String {
 
 impl ClientMarks {
     pub fn recall(memory: &Memory) -> Self {
-        let mut it = Self::default();
+        let mut it = Self { last_tables: memory.clients_tables.clone(), ..Self::default() };
         for (version, is_ipv4) in [(Version::V4, true), (Version::V6, false)] {
             let served = memory.served_marks.iter().filter(|it| it.1 == is_ipv4).map(|it| it.0);
             let carried = memory.carried_by_marks.iter().filter(|it| it.1 == is_ipv4).map(|it| (it.0, it.2));
@@ -58,6 +60,7 @@ impl ClientMarks {
             it.history().map(move |(mark, packets)| (mark, version == Version::V4, packets))
         });
         memory.carried_by_marks = carried.collect();
+        memory.clients_tables = self.last_tables.clone();
     }
 
     /// Packets for the node's own `networks` are not the exit's.
@@ -113,15 +116,16 @@ impl ClientMarks {
     /// Forgets which marks the clients use, if that would keep the exit away at the next look.
     pub fn forget(&mut self) {
         self.usage.values_mut().for_each(|it| it.may_forget = true);
+        self.last_tables.clear();
     }
 
-    /// The tables by which the clients' packets leave, unless that is unknown. The kernel still uses the `dead` ones,
-    /// whose default routes have no carrier.
+    /// The tables by which the clients' packets leave, unless that is unknown. The `working` ones have a default route.
+    /// The kernel still uses the `dead` ones, whose default routes have no carrier.
     pub fn tables(
         &mut self,
         now: Time,
         exit: IpNet,
-        dead: &BTreeSet<u32>,
+        (working, dead): (&BTreeSet<u32>, &BTreeSet<u32>),
         asker: &mut Asker,
         nftables: &mut Writer,
     ) -> Option<BTreeSet<u32>> {
@@ -129,14 +133,19 @@ impl ClientMarks {
         for fate in self.marks.iter().map(|it| Fate::Marked(it.value)) {
             ways.insert(fate, asker.tables(exit, fate)?);
         }
-        if self.marks.len() == 1 && ways.values().all(|it| !it.is_empty()) {
+        let (is_ipv4, has_marks) = (version == Version::V4, self.marks.len() > 1);
+        self.last_tables.retain(|it| !has_marks && (it.1 != is_ipv4 || asker.lookups.tables.contains(&it.0)));
+        if !has_marks && ways.values().all(|it| !it.is_empty()) {
             self.blind_looks.remove(&version);
+            self.last_tables.retain(|it| it.1 != is_ipv4);
+            let taken = ways.values().flatten().filter(|it| working.contains(it) || dead.contains(it));
+            self.last_tables.extend(taken.map(|&it| (it, is_ipv4)));
             return ways.into_values().next();
         }
         ways.insert(Fate::Redirected, asker.tables(exit, Fate::Redirected)?);
         let packets = self.new_packets(version, nftables);
         let (usage, to) = (self.usage.entry(version).or_default(), ways_out::destinations(exit).next()?);
-        let open = ways.iter().filter(|it| !it.1.is_subset(dead)).map(|it| *it.0).collect();
+        let mut open: BTreeSet<_> = ways.iter().filter(|it| !it.1.is_subset(dead)).map(|it| *it.0).collect();
         let samples = |mark| {
             let marks = self.marks.iter().find(|it| it.value == mark);
             marks.map(|&it| probes::samples(nftables, &chain(version, it))).unwrap_or_default()
@@ -159,6 +168,12 @@ impl ClientMarks {
         let fates = Fates::from_iter(usual.iter().filter_map(fate));
         let blind_looks = self.blind_looks.entry(version).or_default();
         *blind_looks = if fates.is_empty() { blind_looks.saturating_add(1) } else { 0 };
+        // The host's own way may be a proxy's that no probe meets, but makes up for no default route that the clients had.
+        let mut last = self.last_tables.iter().filter(|it| it.1 == is_ipv4).peekable();
+        let is_bereft = last.peek().is_some() && last.all(|it| !working.contains(&it.0));
+        if is_bereft && !fates.is_empty() && fates.values().all(|&it| it != Fate::Redirected) {
+            open.remove(&Fate::Redirected);
+        }
         let in_use = usage.review(now, open, &packets, fates);
         self.has_idle_way |=
             (in_use.is_empty() || usage.trial.is_fresh(now)) && ways.values().any(|it| !it.is_subset(dead));
