@@ -18,4 +18,4 @@
 
 **VXLAN without a `remote`** now has the static entries of its `bridge fdb` read too. `a_tunnel_whose_far_end_is_only_in_its_table_outlasts_an_announced_network` failed before. A host with such a peer dumps its bridges' tables at each reading, so no other host does.
 
-Reading those entries beside a `remote` too was built, and passed the expected failure, but came too late to go in.
+**VXLAN with a `remote`** has them read too, and the same test covers it. Up to 16 tunnels are asked one by one, which spares such a host its bridges' tables. With more, it dumps those every 5 s. The expected failure now uses a learned entry. Those stay out, as any sender could add one and so open the seal.

@@ -22,6 +22,9 @@ use netlink_sys::Socket;
 
 use crate::netlink::Netlink;
 
+/// A bridge's table may be huge, so up to this many tunnels are asked one by one. Each question visits every interface.
+const MAX_ASKED_SINGLY: usize = 16;
+
 /// What tells a tunnel's outer packets from the host's others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Wrapping {
@@ -43,8 +46,8 @@ pub enum Remote {
     Fixed(Outer),
     /// It moves without notice, and must be asked for.
     WireGuard,
-    /// It is VXLAN to this port, and its far ends are in its `bridge fdb`.
-    Listed(u16),
+    /// It is VXLAN to this port, perhaps with a `remote`. Any further far ends are in its `bridge fdb`.
+    Listed(u16, Option<IpAddr>),
 }
 
 fn attribute(attributes: &[u8], kind: u16) -> Option<&[u8]> {
@@ -58,22 +61,25 @@ impl Remote {
         let number = |kind| Some(u16::from_be_bytes(data(kind)?.try_into().ok()?));
         let port = |kind| number(kind).map(Wrapping::ToPort);
         let protocol = |number| Wrapping::Protocol(number as u8);
+        let address = |kinds: &[u16]| {
+            let bytes = kinds.iter().find_map(|&kind| data(kind))?;
+            <[u8; 4]>::try_from(bytes)
+                .map(IpAddr::from)
+                .or(<[u8; 16]>::try_from(bytes).map(IpAddr::from))
+                .ok()
+        };
         // The numbers are each kind's `IFLA_*_REMOTE` attributes, which VXLAN calls `GROUP`, and its `IFLA_*_PORT`.
         let (kinds, wrapping): (&[u16], _) =
             match attribute(link_info, libc::IFLA_INFO_KIND)?.strip_suffix(&[0])? {
                 b"wireguard" => return Some(Self::WireGuard),
-                b"vxlan" if data(2).or(data(16)).is_none() => return number(15).map(Self::Listed),
-                b"vxlan" => (&[2, 16], port(15)?),
+                b"vxlan" => return Some(Self::Listed(number(15)?, address(&[2, 16]))),
                 b"geneve" => (&[2, 7], port(5)?),
                 b"gre" | b"gretap" | b"ip6gre" | b"ip6gretap" => (&[7], protocol(libc::IPPROTO_GRE)),
                 b"sit" | b"ip6tnl" => (&[3], protocol(libc::IPPROTO_IPV6)),
                 b"vti" | b"vti6" => (&[5], protocol(libc::IPPROTO_ESP)),
                 _ => return None,
             };
-        let bytes = kinds.iter().find_map(|&kind| data(kind))?;
-        let address =
-            <[u8; 4]>::try_from(bytes).map(IpAddr::from).or(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
-        Some(Self::Fixed(Outer { wrapping, remote: address.ok()? }))
+        Some(Self::Fixed(Outer { wrapping, remote: address(kinds)? }))
     }
 }
 
@@ -82,9 +88,9 @@ pub fn read(tunnels: impl Iterator<Item = (u32, Remote)>) -> Vec<Outer> {
     let (mut family, mut ports) = (None, BTreeMap::new());
     let addresses = |(index, remote)| match remote {
         Remote::Fixed(outer) => Some(vec![outer]),
-        Remote::Listed(port) => {
+        Remote::Listed(port, remote) => {
             ports.insert(index, port);
-            None
+            Some(vec![Outer { wrapping: Wrapping::ToPort(port), remote: remote? }])
         }
         Remote::WireGuard => {
             let family = (*family.get_or_insert_with(|| family_id(WireguardMessage::family_name())))?;
@@ -119,8 +125,11 @@ fn listed(ports: &BTreeMap<u32, u16>) -> io::Result<BTreeSet<Outer>> {
         }
         Some(Outer { wrapping: Wrapping::ToPort(port), remote: remote? })
     };
-    Netlink::open(0)?
-        .dump(RouteNetlinkMessage::GetNeighbour(request), |message| found.extend(outer(message)))?;
+    let mut netlink = Netlink::open(0)?;
+    for index in if ports.len() > MAX_ASKED_SINGLY { vec![0] } else { ports.keys().copied().collect() } {
+        request.header.ifindex = index;
+        netlink.dump(RouteNetlinkMessage::GetNeighbour(request.clone()), |it| found.extend(outer(it)))?;
+    }
     Ok(found)
 }
 

@@ -476,12 +476,12 @@ fn the_runbook_for_a_lag_ticket_finds_the_tunnel_and_the_heavy_flow() {
     }
 }
 
-/// Whether a VXLAN tunnel with this `remote` outlasts an announced network, if only its `bridge fdb` has the true far end.
-fn outlasts_an_announced_network(remote: &str) -> bool {
+/// Whether a VXLAN tunnel with this `remote` outlasts an announced network, if only such an `entry` has the true far end.
+fn outlasts_an_announced_network(remote: &str, entry: &str) -> bool {
     let _turn = together();
     let (world, apply) = about_to_announce_the_underlay();
     world.run(1, &format!("ip link set to2 type vxlan remote {remote}"));
-    world.run(1, "bridge fdb append 00:00:00:00:00:00 dev to2 dst 172.16.2.1");
+    world.run(1, &format!("bridge fdb append 00:00:00:00:00:00 dev to2 dst 172.16.2.1 {entry}"));
     world.neap(1, "reload");
     let is_answered = || world.attempt(1, "ping -c3 -i0.2 -w2 10.9.0.2").is_ok();
     world.until("the tunnel works", is_answered);
@@ -493,12 +493,16 @@ fn outlasts_an_announced_network(remote: &str) -> bool {
 
 #[test]
 fn a_tunnel_whose_far_end_is_only_in_its_table_outlasts_an_announced_network() {
-    assert!(outlasts_an_announced_network("0.0.0.0"));
+    assert!(outlasts_an_announced_network("0.0.0.0", "permanent"));
+    assert!(outlasts_an_announced_network("198.51.100.1", "permanent"));
 }
 
 /// As with a tunnel in user space, the daemon does not learn the far end.
 #[test]
 #[should_panic(expected = "known issue: a tunnel's far end is unknown")]
 fn a_tunnel_whose_far_end_is_unknown_outlasts_an_announced_network() {
-    assert!(outlasts_an_announced_network("198.51.100.1"), "known issue: a tunnel's far end is unknown");
+    assert!(
+        outlasts_an_announced_network("0.0.0.0", "dynamic"),
+        "known issue: a tunnel's far end is unknown"
+    );
 }
