@@ -345,14 +345,13 @@ fn a_caller_from_the_internet_whom_the_host_translates_without_tracking_is_answe
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: the caller is not seen")]
-fn so_is_a_private_one_whose_source_is_rewritten_before_routing() {
+/// Whether a private caller whose source is rewritten before routing gets an answer to this `ping`, if the test may rewrite.
+fn rewritten_caller_is_answered(ping: &str) -> Option<bool> {
     let _together = together();
     let world = gateways(2, ROLES[0]);
     let wire = Wire::tap(&world, 2);
     sh(&wire.far_end, "ip route add default via 192.0.2.1");
-    let is_answered = |hook: &str, caller: &str| {
+    let is_answered = |hook: &str, caller: &str, ping: &str| {
         let rewrite = format!(
             "nft 'table ip n; delete table ip n; table ip n {{
             chain in {{ type filter hook {hook} priority raw; ip saddr {caller} ip saddr set 10.99.0.9; }};
@@ -360,10 +359,26 @@ fn so_is_a_private_one_whose_source_is_rewritten_before_routing() {
         );
         // Only the first user namespace may change a packet.
         world.attempt(2, &rewrite).ok()?;
-        let call = format!("ip address add {caller} dev world; ping -c1 -w3 -I {caller} 10.9.0.1 || true");
+        let call = format!("ip address add {caller} dev world; {ping} -I {caller} 10.9.0.1 || true");
         Some(sh(&wire.far_end, &call).contains("bytes from"))
     };
     world.until("it is routed", || world.way(1, MAPPED[0]) == "overlay");
-    assert_ne!(is_answered("postrouting", "10.200.0.8"), Some(false));
-    assert_eq!(is_answered("prerouting", "10.200.0.9"), Some(true), "known issue: the caller is not seen");
+    assert_ne!(is_answered("postrouting", "10.200.0.8", "ping -c1 -w9"), Some(false));
+    assert_ne!(is_answered("postrouting", "10.200.0.7", ping), Some(false));
+    is_answered("prerouting", "10.200.0.9", ping)
+}
+
+#[test]
+fn so_is_a_private_one_whose_source_is_rewritten_before_routing() {
+    assert_ne!(rewritten_caller_is_answered("ping -c1 -w9"), Some(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the caller is not seen")]
+fn and_at_its_first_call() {
+    assert_eq!(
+        rewritten_caller_is_answered("ping -c1 -W5"),
+        Some(true),
+        "known issue: the caller is not seen"
+    );
 }
