@@ -78,6 +78,25 @@ fn what_is_translated_to_a_lost_network_takes_no_default_route() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: only the seal knows what was translated")]
+fn nor_does_it_while_the_seal_is_flushed() {
+    let _together = together();
+    let world = gateways(2, ROLES[0]);
+    let (wire, guest) = (Wire::tap(&world, 2), guest(&world, 2));
+    translate(&world, GUEST);
+    let server = on(&guest);
+    // While another program owns the table, the daemon cannot write it again.
+    let take = "add table inet neap_daemon; delete table inet neap_daemon; add table inet neap_daemon { flags owner; }";
+    let _owner = world.spawn(2, &format!("exec bash -c \"exec nft -i < <(echo '{take}'; sleep 120)\""));
+    world.until("the table is taken", || world.run(2, "nft list ruleset").contains("flags owner"));
+    send_from_1(&world, &MAPPED);
+    MAPPED.iter().for_each(|_| world.until("it arrives", || server.recv(&mut [0; 9]).is_ok()));
+    world.run(2, "ip link set inner down");
+    let leaks = carried(&world, &wire, 2, || send_from_1(&world, &MAPPED));
+    assert_eq!(leaks, [""; 0], "known issue: only the seal knows what was translated");
+}
+
+#[test]
 fn nor_do_the_answers_to_a_lost_network_that_was_masqueraded() {
     let _together = together();
     for role in ROLES {
