@@ -6,8 +6,10 @@
 
 **Cause.** The check goes by the traffic that the daemon has seen, and a new one has seen none.
 
-**Fix.** The check waits until the daemon relays, and a second more. If it then finds nothing to move, and the daemon has run for under 8 s, it looks again at that age. This holds for a tunnel's drain and for `--check` too.
+**Fix.** The check waits until the daemon relays, and a second more. This holds for a tunnel's drain and for `--check` too.
 
-**Test.** `a_sole_relay_that_has_just_started_does_not_pass_for_an_idle_one`, which failed before. The tester's script passes.
+**Test.** `a_sole_relay_that_has_just_started_does_not_pass_for_an_idle_one`, which failed before. The tester's script passes for the crash.
 
-**Cost.** The drain of an idle node takes up to 8 s longer after a start. A flow that sends nothing in that time is still not known.
+**Cost.** A drain waits up to 70 s for a daemon that is slow to relay.
+
+**Left.** Thin flows are still missed. For those I first had a check that found nothing to move look again when the daemon was 8 s old, and the tester's script passed. But that held up the drain of every new, idle node. Three tests of real daemons that begin with such a drain then failed, as their fault came later and the route stayed away for over 30 s. I had not run them, and took that wait out. The cure is for a daemon to hand over whose traffic it relayed. `nor_does_one_whose_flows_are_thin` is expected to fail.

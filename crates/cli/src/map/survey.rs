@@ -27,10 +27,8 @@ const OWN_SENDERS: usize = 2000;
 /// that far apart agree on its load, within this share.
 const RATES_LAG: Duration = Duration::from_secs(1);
 const AGREE: f64 = 0.1;
-/// A daemon has not met all thin flows until it has run for so long, nor others until it has relayed for a moment.
-const MEETS_FLOWS_WITHIN: Duration = Duration::from_secs(8);
-/// One that has peers begins to relay within this time.
-const RELAYS_WITHIN: Duration = Duration::from_secs(70);
+/// A daemon that has just started begins to relay within the first time, or the second once it has a peer.
+const RELAYS_WITHIN: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(70)];
 const LATER: &str = "That includes traffic which would go over to another node of its prefix later, as that is then the \
                      nearest, or as its present one is drained and will stop.";
 
@@ -103,34 +101,26 @@ fn crossing(daemon: &dyn Daemon, map: &FleetMap, me: u16, tunnels: &BTreeSet<usi
     tunnels.iter().flat_map(of_tunnel).collect()
 }
 
-/// Finds out whether the traffic of this node, or of the tunnels of any `peers`, fits elsewhere. What is drained already is only
-/// to be watched, unless this is a mere check. A check also has the new loads rehearsed.
-pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Verdict, Error> {
-    let status = || control::ask::<Status>(daemon, &Request::Status, DEFAULT_TIMEOUT);
-    let uptime = |it: &Status| Duration::try_from_secs_f64(it.uptime_s).unwrap_or_default();
-    let is_starting = |it: &Status| {
-        let patience = if it.peers_up > 0 { RELAYS_WITHIN } else { MEETS_FLOWS_WITHIN };
-        !it.transit && !it.never_transit && !it.drained && uptime(it) < patience
+/// A daemon that does not relay yet has seen none of the traffic that needs it.
+fn await_relaying(daemon: &dyn Daemon) -> Result<(), Error> {
+    let is_starting = || {
+        let it: Status = control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?;
+        let is_young = it.uptime_s < RELAYS_WITHIN[usize::from(it.peers_up > 0)].as_secs_f64();
+        Ok::<_, Error>(is_young && !it.transit && !it.never_transit && !it.drained)
     };
-    let mut latest = status()?;
-    if is_starting(&latest) {
-        while is_starting(&status()?) {
+    if is_starting()? {
+        while is_starting()? {
             daemon.sleep(RATES_LAG);
         }
         daemon.sleep(RATES_LAG);
-        latest = status()?;
     }
-    let verdict = examine(daemon, peers, is_check)?;
-    let wait = MEETS_FLOWS_WITHIN.saturating_sub(uptime(&latest));
-    if wait.is_zero() || verdict.moved_mbit > 0.0 || !verdict.obstacles.is_empty() || latest.drained {
-        return Ok(verdict);
-    }
-    daemon.sleep(wait);
-    examine(daemon, peers, is_check)
+    Ok(())
 }
 
-/// Judges by the traffic that the daemon has seen so far.
-fn examine(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Verdict, Error> {
+/// Finds out whether the traffic of this node, or of the tunnels of any `peers`, fits elsewhere. What is drained already is only
+/// to be watched, unless this is a mere check. A check also has the new loads rehearsed.
+pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Verdict, Error> {
+    await_relaying(daemon)?;
     let status @ Status { id: me, drained, .. } = control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?;
     let shared = if peers.is_empty() { Shared::ask(daemon, &status)? } else { Shared::default() };
     if peers.is_empty() && drained && !is_check {
