@@ -12,8 +12,8 @@
 
 **Cost.** A host follows up to 4,096 of its routes, and saves their networks. A public network that was lost before Neap first ran is not known, so what is rewritten to it leaks as in 0.4.0.
 
-The first fix left private callers out, as their answers look like packets for a LAN that has yet to come. But they have called, so the forward hook now notes them. One whose source is rewritten before routing is missed there.
+The first fix left private callers out, as their answers look like packets for a LAN that has yet to come. But they have called, so the forward hook now notes them. One whose source is rewritten before routing is missed there: `so_is_a_private_one_whose_source_is_rewritten_before_routing` is expected to fail. Noting sources any earlier would cost every datagram of every tunnel a lookup.
 
 A tester, a Claude model, showed that a restart emptied those notes, so that a stream to a silent caller hung. They now outlast it. A flush of the firewall still empties them.
 
-**Such a caller is now answered from its second packet on.** The seal notes whom it has refused, and a chain before all rewriting listens for those. Noting every private sender there was dropped on paper: any server in a private cloud would fill the set, and its saved firewall, with its clients. `so_is_a_private_one_whose_source_is_rewritten_before_routing` passes, and `and_at_its_first_call` is expected to fail. Each packet that the host receives costs a lookup in a set that is mostly empty.
+A further mend was tried and undone. The seal noted whom it had refused, and a chain before all rewriting listened for those. The rewritten caller was then answered after a retry, at the cost of a lookup for every packet that the host receives. But that chain came before the firewall, and so [opened the seal](bug-1137-a-dropped-packet-opens-the-seal.md).

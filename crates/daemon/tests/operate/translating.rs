@@ -364,13 +364,14 @@ fn a_caller_from_the_internet_whom_the_host_translates_without_tracking_is_answe
     }
 }
 
-/// Whether a private caller whose source is rewritten before routing gets an answer to this `ping`, if the test may rewrite.
-fn rewritten_caller_is_answered(ping: &str) -> Option<bool> {
+#[test]
+#[should_panic(expected = "known issue: the caller is not seen")]
+fn so_is_a_private_one_whose_source_is_rewritten_before_routing() {
     let _together = together();
     let world = gateways(2, ROLES[0]);
     let wire = Wire::tap(&world, 2);
     sh(&wire.far_end, "ip route add default via 192.0.2.1");
-    let is_answered = |hook: &str, caller: &str, ping: &str| {
+    let is_answered = |hook: &str, caller: &str| {
         let rewrite = format!(
             "nft 'table ip n; delete table ip n; table ip n {{
             chain in {{ type filter hook {hook} priority raw; ip saddr {caller} ip saddr set 10.99.0.9; }};
@@ -378,26 +379,32 @@ fn rewritten_caller_is_answered(ping: &str) -> Option<bool> {
         );
         // Only the first user namespace may change a packet.
         world.attempt(2, &rewrite).ok()?;
-        let call = format!("ip address add {caller} dev world; {ping} -I {caller} 10.9.0.1 || true");
+        let call = format!("ip address add {caller} dev world; ping -c1 -w3 -I {caller} 10.9.0.1 || true");
         Some(sh(&wire.far_end, &call).contains("bytes from"))
     };
     world.until("it is routed", || world.way(1, MAPPED[0]) == "overlay");
-    assert_ne!(is_answered("postrouting", "10.200.0.8", "ping -c1 -w9"), Some(false));
-    assert_ne!(is_answered("postrouting", "10.200.0.7", ping), Some(false));
-    is_answered("prerouting", "10.200.0.9", ping)
+    assert_ne!(is_answered("postrouting", "10.200.0.8"), Some(false));
+    assert_eq!(is_answered("prerouting", "10.200.0.9"), Some(true), "known issue: the caller is not seen");
 }
 
 #[test]
-fn so_is_a_private_one_whose_source_is_rewritten_before_routing() {
-    assert_ne!(rewritten_caller_is_answered("ping -c1 -w9"), Some(false));
-}
-
-#[test]
-#[should_panic(expected = "known issue: the caller is not seen")]
-fn and_at_its_first_call() {
-    assert_eq!(
-        rewritten_caller_is_answered("ping -c1 -W5"),
-        Some(true),
-        "known issue: the caller is not seen"
+fn a_packet_that_is_no_call_opens_no_way_for_what_is_rewritten() {
+    let _together = together();
+    let world = gateways(2, ROLES[0]);
+    let wire = Wire::tap(&world, 2);
+    // Only the first user namespace may change a packet.
+    if !world.run(2, "cat /proc/self/uid_map").contains("4294967295") {
+        return;
+    }
+    world.run(
+        2,
+        "nft 'table ip n { chain c { type filter hook prerouting priority raw
+        ip saddr 10.200.0.9 drop; ip daddr 10.99.0.9 ip daddr set 10.200.0.9; }; }'",
     );
+    world.neap(2, "reload");
+    sh(&wire.far_end, "ip address add 10.200.0.9 dev world");
+    for _ in 0..2 {
+        assert_eq!(carried(&world, &wire, 1, || send_from_1(&world, &MAPPED[..1])), [""; 0]);
+        sh(&wire.far_end, "ping -c1 -W0.2 -I 10.200.0.9 192.0.2.1 || true");
+    }
 }

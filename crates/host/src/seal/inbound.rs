@@ -23,7 +23,6 @@ const WAYS: &str = "inbound_ways";
 const CALLERS: &str = "inbound_callers";
 const ONCE_ROUTED: &str = "once_routed";
 const HEARD: &str = "heard";
-const UNHEARD: &str = "unheard";
 /// For how long after its last packet an untracked caller is answered, and how many may be at once.
 const CALLERS_KEPT: (Duration, u32) = (Duration::from_secs(3600), 1 << 18);
 const SCOPE: &str = "inbound_";
@@ -151,13 +150,11 @@ impl Inbound<'_> {
             );
         }
         new_lans((SCOPE, STOP), &ways, &mut rules, &mut sets);
-        let early_hearing = Self::early_hearing(&mut rules, &mut sets);
         rules.push(Rule::new().goto(STOP));
         let arrival = Rule::new().is(Field::IifName, self.device).goto("inbound");
         let chains = vec![
             Chain::base("seal_inbound", Hook::Postrouting, PRIORITY, callers.into_iter().chain([arrival])),
             self.hearing(&mut sets),
-            early_hearing,
             Chain::new("inbound", entry),
             Chain::new(CALLERS, labels),
             Chain::new(WAYS, rules),
@@ -199,20 +196,6 @@ impl Inbound<'_> {
             call.remember(&[from, Field::IifName], &heard)
         });
         Chain::base("inbound_hearing", Hook::Forward, i32::MAX - 1, notes)
-    }
-
-    /// That misses a caller whose source is rewritten before routing. Noting every sender so early would fill the set on
-    /// any busy host, so only those are listened for to whom a packet has been refused.
-    fn early_hearing(refusals: &mut Vec<Rule>, sets: &mut Vec<Set>) -> Chain {
-        let notes = Version::BOTH.map(|version| {
-            let [heard, unheard, routed] = [HEARD, UNHEARD, ONCE_ROUTED].map(|it| set_name(it, version));
-            sets.push(Set::recent(&unheard, version, CALLERS_KEPT.0, CALLERS_KEPT.1));
-            let (to, from) = (Field::Daddr(version), [Field::Saddr(version), Field::IifName]);
-            let rule = || Rule::new().version(version);
-            refusals.push(rule().outside(&[to], &routed).remember(&[to, Field::OifName], &unheard));
-            rule().within(&from, &unheard).remember(&from, &heard).remember(&from, &unheard)
-        });
-        Chain::base("inbound_early_hearing", Hook::Prerouting, PRIORITY, notes)
     }
 
     /// The host's routes to any network, and its default gateways.
