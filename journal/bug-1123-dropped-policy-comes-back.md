@@ -10,4 +10,6 @@
 
 **Test.** `no_file_of_a_dropped_policy_comes_back_when_another_is_taken_up`, which failed before. The tester's script passes.
 
-**Cost.** None is known. What a drop under 0.4.0 has left must be deleted by hand, as it looks like a file that was put there on purpose.
+**Cost.** None is known.
+
+**Left.** The tester of this fix, a Claude model, showed that the files stay if the node's own is gone before the drop: after a drop under 0.4.0, or if the operator has deleted it as the daemon's refusal advised. That advice now names them all. Setting them aside at every start without `policy_keys` would cure it, but would also take away a file that was put there ahead of the node's new configuration. It was not tried. `nor_does_one_if_the_nodes_own_was_gone_before_the_drop` is expected to fail.

@@ -27,7 +27,8 @@ impl Config {
         }
         Err(format!(
             "without policy_keys, this node would lose the {} of its policy; put the line back, or use the file that \
-             `neap fleet` writes without [policy]. If the loss is meant, stop the daemon and delete {}",
+             `neap fleet` writes without [policy]. If the loss is meant, stop the daemon and delete {}, \
+             with any `fleet.policy` or other `policy-ID` beside it",
             lost.join(" and "),
             path.display()
         ))

@@ -176,8 +176,8 @@ fn tenants_stay_apart_when_the_policy_is_dropped() {
     assert!(crosses(&mut world));
 }
 
-#[test]
-fn no_file_of_a_dropped_policy_comes_back_when_another_is_taken_up() {
+/// The version that node 1 has when it follows policies again. Its own stored one `is_deleted` before the drop, or not.
+fn version_after_a_drop(is_deleted: bool) -> u64 {
     let _turn = together();
     let mut world = World::new(2, &[(1, 2)]);
     world.plug(1, 2);
@@ -197,6 +197,9 @@ fn no_file_of_a_dropped_policy_comes_back_when_another_is_taken_up() {
     let following = [1, 2].map(|node| world.read(node, "toml"));
 
     (1..=2).for_each(|node| world.crash(node));
+    if is_deleted {
+        fs::remove_file(world.path(1, "state/policy-1")).unwrap();
+    }
     deploy(&world, false, "");
     run(&mut world);
     for (node, text) in (1..=2).zip(following) {
@@ -205,7 +208,18 @@ fn no_file_of_a_dropped_policy_comes_back_when_another_is_taken_up() {
     }
     world.start(1);
     world.until("it answers", || world.status(1).is_some());
-    assert_eq!(version(&world), 0);
+    version(&world)
+}
+
+#[test]
+fn no_file_of_a_dropped_policy_comes_back_when_another_is_taken_up() {
+    assert_eq!(version_after_a_drop(false), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a leftover policy passes for a provided one")]
+fn nor_does_one_if_the_nodes_own_was_gone_before_the_drop() {
+    assert_eq!(version_after_a_drop(true), 0, "known issue: a leftover policy passes for a provided one");
 }
 
 /// Two neighbours with a policy, whose tunnel is VXLAN between 172.16.1.1 and 172.16.2.1 by their default routes.
