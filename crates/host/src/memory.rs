@@ -27,7 +27,7 @@ pub struct Memory {
     pub served_marks: BTreeSet<(u32, bool)>,
     /// The same, with about how many packets each has carried.
     pub carried_by_marks: BTreeSet<(u32, bool, u64)>,
-    /// The tables whose default routes those clients last took, if no rule asks for a mark, likewise.
+    /// The tables but the main one whose default routes those clients last took, if no rule asks for a mark, likewise.
     pub clients_tables: BTreeSet<(u32, bool)>,
     /// The destinations for which the host's rules have looked in a `table` of the operator's.
     pub in_use: BTreeSet<IpNet>,

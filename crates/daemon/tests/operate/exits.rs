@@ -572,6 +572,21 @@ fn an_exit_stays_whose_table_has_only_the_allowed_networks() {
 }
 
 #[test]
+fn so_it_does_when_the_hosts_own_uplink_fails_over() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    world.browses_by_the_exit();
+    world.run(
+        3,
+        "set -e; sysctl -qw net.ipv4.conf.all.rp_filter=0; ip rule add priority 40000 lookup 200; sleep 2
+        ip route add default via 30.0.3.2 table 200; ip route add 20.0.0.0/24 via 30.0.3.2 table 101
+        ip rule add priority 9 iif neap0 lookup 101; ip rule add priority 10 iif neap0 prohibit
+        ip route delete default; sleep 7",
+    );
+    world.run(1, "ping -c1 -w5 20.0.0.1");
+}
+
+#[test]
 #[should_panic(expected = "known issue: the host's own way may be a proxy's")]
 fn an_exit_behind_a_kill_switch_withdraws_if_the_vpn_takes_its_rule_along() {
     let _together = together();

@@ -172,8 +172,11 @@ impl Reconciler {
             }
             self.device.await_addresses(now);
         }
+        // A policy comes from afar, and does not say that anyone has mended this host.
+        if new.policy == self.config.policy {
+            self.subnets.client_marks.forget();
+        }
         (self.config, self.stale, self.next_sweep) = (new, Stale::ALL, now);
-        self.subnets.client_marks.forget();
         // The routes, the rules and the seal must fit the host when a reload returns.
         self.steering.rules.end_rest();
         self.seal.end_rest();

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
 use neap_core::Time;
 
 use super::probes::{self, Call, Fate, Fates, Probes};
@@ -139,7 +140,8 @@ impl ClientMarks {
             self.blind_looks.remove(&version);
             self.last_tables.retain(|it| it.1 != is_ipv4);
             let taken = ways.values().flatten().filter(|it| working.contains(it) || dead.contains(it));
-            self.last_tables.extend(taken.map(|&it| (it, is_ipv4)));
+            // Clients take the main table until their own rules come, so its later loss says nothing of them.
+            self.last_tables.extend(taken.filter(|&&it| it != MAIN_TABLE).map(|&it| (it, is_ipv4)));
             return ways.into_values().next();
         }
         ways.insert(Fate::Redirected, asker.tables(exit, Fate::Redirected)?);

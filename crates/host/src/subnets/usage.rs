@@ -367,6 +367,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: an idle mark's history outlasts a restart")]
+    fn an_exit_withdraws_with_the_mark_to_which_its_clients_were_moved_before_a_restart() {
+        let restarted = &mut Usage::recall([1, 2].into(), [(1, 20_000), (2, 500)].into());
+        assert!(stays(restarted, 0, &[1, 2], &[(2, 500)], &[0]));
+        let seconds = announced(restarted, &[1], |_| vec![(2, 50)]).len();
+        assert!(stays(restarted, 1000, &[1, 2], &[], &[0]));
+        assert!(seconds < 20, "known issue: an idle mark's history outlasts a restart");
+    }
+
+    #[test]
     fn a_reload_forgets_only_what_keeps_the_exit_away() {
         let usage = &mut Usage { may_forget: true, ..bereft() };
         assert_eq!(announced(usage, &[1], |_| vec![(2, 30)]).len(), 990);
