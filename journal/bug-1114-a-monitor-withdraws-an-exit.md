@@ -20,4 +20,4 @@ The tester's scripts now lose no ping, in all three forms.
 
 **Cost.** An exit with rules for marks updates a small set for one packet in 16, and `nft list ruleset` shows those for 7 s. A dead way that has carried less than the others now keeps the exit for good, as in 0.4.0.
 
-**Left.** A monitor that has sent most of all packets passes for the main client: `nor_one_that_has_sent_most_packets` is expected to fail. So is `a_failover_to_an_unused_mark_ends_the_outage_at_once`, for traffic whose mark no TCP call would get.
+**Left.** A monitor that has sent most of all packets passes for the main client: `nor_one_that_has_sent_most_packets` is expected to fail. So is `a_failover_to_an_unused_mark_ends_the_outage_at_once`, for traffic whose mark no TCP call would get. The calls are not saved, so a restart between the clients' move and the old way's end leaves a monitor its old effect, as a tester showed: `nor_one_on_a_way_that_the_clients_left_before_a_restart`.

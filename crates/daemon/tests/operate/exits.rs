@@ -344,6 +344,22 @@ fn it_does_not_return_for_each_unrelated_change_of_its_firewall() {
     assert_eq!(world.counted(2), [0], "a probe has left the host");
 }
 
+#[test]
+fn no_probe_leaves_an_exit_whose_firewall_sets_the_hop_limit() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    // Only the first user namespace may change a packet.
+    if !world.run(3, "cat /proc/self/uid_map").contains("4294967295") {
+        return;
+    }
+    world.firewall(2, "prerouting", "tcp dport { 80, 443 } counter");
+    world.firewall(3, "prerouting", "iifname neap0 ip ttl set 64");
+    world.run(3, "ip rule add priority 9 fwmark 2 lookup 101");
+    (0..3).for_each(|_| _ = world.neap(3, "reload"));
+    world.run(1, "ping -c1 -w9 20.0.0.1");
+    assert_eq!(world.counted(2), [0]);
+}
+
 /// Whether a client calls the Internet over TCP by an exit that refuses all that this script does not let out.
 fn serves_before_a_refusal(script: &str) -> bool {
     let _together = together();

@@ -19,7 +19,7 @@ use crate::nftables::{Field, Rule, Set, Value, Version, Writer};
 /// The clients' web traffic stands for all of it. Until a packet has found a way out, so does a call to any other port.
 const PORTS: [u16; 3] = [443, 80, OTHER_PORT];
 pub const OTHER_PORT: u16 = 7878;
-/// With the hop limit, this sequence number tells a probe from a client's packet.
+/// This first sequence number tells a probe from a client's call. The hop limit cannot, as a firewall may set it.
 const SEQUENCE: [u8; 4] = *b"neap";
 /// How long the kernel keeps what it has seen of probes, and of how many. Their numbers come round much later.
 const NOTES: (Duration, u32) = (Duration::from_secs(12), 16_384);
@@ -60,8 +60,7 @@ fn set_name(version: Version) -> &'static str {
 
 /// The set of notes, and the rules that take the probes out of what comes by the TUN device.
 pub fn trap(version: Version) -> (Set, [Rule; 2]) {
-    let probe = Rule::new().version(version).is(Field::HopLimit(version), 1_u8);
-    let probe = probe.is(Field::L4Proto, libc::IPPROTO_TCP as u8).is(Field::TcpSequence, SEQUENCE);
+    let probe = Rule::new().version(version).opens_tcp().is(Field::TcpSequence, SEQUENCE);
     let note = probe.clone().remember(&[Field::Sport, Field::Mark, Field::Daddr(version)], set_name(version));
     (Set::marks(set_name(version), version, NOTES.0, NOTES.1), [note, probe.drop()])
 }

@@ -368,6 +368,15 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "known issue: an idle mark's history outlasts a restart")]
+    fn nor_one_on_a_way_that_the_clients_left_before_a_restart() {
+        let restarted = &mut Usage::recall([1, 2].into(), [(1, 20_000), (2, 500)].into());
+        assert!(stays(restarted, 0, &[1, 2], &[(2, 500)], &[0]));
+        let seconds = announced(restarted, &[2], |second| vec![(1, 1), (2, (second % 3 == 0).into())]).len();
+        assert_eq!(seconds, 990, "known issue: an idle mark's history outlasts a restart");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: an idle mark's history outlasts a restart")]
     fn an_exit_withdraws_with_the_mark_to_which_its_clients_were_moved_before_a_restart() {
         let restarted = &mut Usage::recall([1, 2].into(), [(1, 20_000), (2, 500)].into());
         assert!(stays(restarted, 0, &[1, 2], &[(2, 500)], &[0]));
