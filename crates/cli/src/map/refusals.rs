@@ -87,7 +87,7 @@ fn suspects<'a>(daemon: &dyn Daemon, map: &FleetMap, senders: &'a [Succession]) 
 
 /// Puts at most so many `questions` to the heir.
 fn examine(daemon: &dyn Daemon, suspect: &Suspect<'_>, questions: usize) -> Result<Finding, control::Error> {
-    let &Suspect { heir, has_tenants, may_be_stricter, traffic } = suspect;
+    let &Suspect { heir, has_tenants, traffic, .. } = suspect;
     let &Succession { from, gateway, receiver, ref servers, .. } = traffic;
     let ask = |node, errand| control::ask_node::<Vec<FlowEnds>>(daemon, Some(node), errand);
     let mut pairs = ask(from, Errand::AddressPairs { node: receiver })?;
@@ -106,7 +106,7 @@ fn examine(daemon: &dyn Daemon, suspect: &Suspect<'_>, questions: usize) -> Resu
         }
     }
     let has_all = has_all && pairs.len() <= questions * MOST_PAIRS;
-    Ok(if has_all || !may_be_stricter { Finding::Accepted } else { Finding::Unknown })
+    Ok(if has_all { Finding::Accepted } else { Finding::Unknown })
 }
 
 /// The heaviest `senders` come first.
@@ -129,7 +129,8 @@ pub(super) fn by_heirs(daemon: &dyn Daemon, map: &FleetMap, senders: &[Successio
                     "{heir} would refuse what {from} sends from {source} to {destination}{vni}"
                 ));
             }
-            None if !it.may_be_stricter => {}
+            // A sample is enough for a check, but explains no refusals that the counts show.
+            Some(Finding::Unknown) | None if !it.may_be_stricter => {}
             Some(Finding::Unknown) | None => {
                 possible.push(format!("{heir} may refuse some of what {from} sends"))
             }

@@ -688,3 +688,34 @@ fn a_check_finds_a_third_nodes_destination_among_many_heavier_ones() {
     let is_told = outcome.is_err_and(|it| it.contains("refuse"));
     assert!(is_told, "known issue: a check only samples the destinations");
 }
+
+#[test]
+fn a_drain_is_undone_for_refusals_that_its_sample_has_missed() {
+    let mut network = beside_an_exit_that_knows_a_third_node();
+    for host in 1..=50 {
+        network.load(1, 2, &format!("20.8.0.{host}"), 1, 1.0);
+        network.load(1, 2, &format!("20.7.0.{host}"), 1, 0.2);
+    }
+    network.run_for(Span::secs(10));
+    network.refused(2, "drain", "has been undone");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a repeated drain knows nothing of the loss before")]
+fn a_repeated_drain_passes_if_a_relay_on_both_ways_refuses_the_traffic() {
+    let mut network = ring(6);
+    network.plug_delayed(&[(4, 6, 1)]);
+    network[4].config += ACME;
+    network.add_address(1, "10.1.0.1");
+    network.start_all();
+    network.until_way_is(1, 2, 4);
+    let [_, refused] = [(); 2].map(|()| network.stream(1, 6, 100));
+    network[refused].source = [10, 1, 0, 1].into();
+    network.run_for(Span::secs(20));
+    assert!(network[refused].arrived.is_empty());
+    network.neap(2, "drain --force");
+    let outcome = network.try_neap(2, "drain");
+    let is_blamed = outcome.as_ref().is_err_and(|it| it.contains("are no longer delivered"));
+    assert!(!is_blamed, "known issue: a repeated drain knows nothing of the loss before");
+    outcome.unwrap();
+}
