@@ -12,4 +12,4 @@ My first answer was a bare list, and one of a single network was read as a refus
 
 **Test.** `a_first_policy_that_lacks_a_network_which_has_left_a_nodes_file_must_be_meant`, which failed before. The tester's script passes.
 
-**Cost.** A new errand. A node of 0.4.0 refuses it, so the fault stays for such a gateway, and for one that does not answer. `so_it_must_if_that_node_cannot_be_asked` is expected to fail.
+**Cost.** A new errand. A node of 0.4.0 refuses it, so the fault stays for such a gateway, for one that does not answer, and if the policy is applied on a node of 0.4.0. `so_it_must_if_that_node_cannot_be_asked` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `each_packet_that_the_seal_stops_is_a_drop_of_its_host`, which fails without the fix. The tester's script passes.
 
-**Cost.** The kernel's count is read every 5 s, so these drops are dated up to 5 s late. Stray packets that the seal stops are a trouble too, as a guard's are.
+**Cost.** The kernel's count is read every 5 s, so these drops are dated up to 5 s late. A second tester, also a Claude model, showed that they are missed if the firewall is flushed in that time. Stray packets that the seal stops are a trouble too, as a guard's are.
