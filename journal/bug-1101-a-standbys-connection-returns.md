@@ -35,3 +35,5 @@
 | "Too big" went to the nearer gateway, which could not translate it. | An error follows the flow that it quotes. | `an_error_takes_the_gateway_of_the_flow_that_it_quotes` |
 
 **Cost.** Another look-up for each packet to a prefix with a standby.
+
+**The tester of those,** a Claude model, found on real daemons that a session which had fled moved again when the standby was drained. It now moves only from the node at which it is silent. `an_anycast_connection_that_has_fled_to_the_standby_stays_through_its_drain` failed before.

@@ -30,3 +30,7 @@
 **Fix.** A connection that was accepted by another node than it was called by has one server behind both, so all its resets pass. `the_only_reset_of_a_server_that_has_accepted_by_its_other_gateway_passes` failed before.
 
 **Cost.** A look-up for each delivered SYN.
+
+**The tester of that fix,** a Claude model, showed on real daemons that it also passed a third site's reset for a wrong guess. Only the accepting node's now pass. `that_lets_no_third_nodes_reset_pass` failed before.
+
+**Left,** by the same tester. Any reset passes in the 3 s after the client is back, even one that was under way. The lead is to count only a retransmission or keepalive. `an_upload_outlasts_a_flap_of_its_gateway` is expected to fail.

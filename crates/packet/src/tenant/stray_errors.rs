@@ -34,7 +34,7 @@ pub(super) fn check(
         view.prefixes.lookup(quoted) == Some(view.table.me()) && !view.addresses.contains(&quoted);
     let is_credible = is_own && from.is_ipv4()
         || is_behind && view.prefixes.may_have_several_gateways(quoted)
-        || view.prefixes.is_wider_gateway(quoted) && !passes_for_node(view, from)
+        || view.prefixes.is_wider_gateway(quoted) && !is_own && from != V4_DUMMY
         || (may_be_own || is_behind) && delivered.has_flow_of(quote);
     if is_credible { Ok(()) } else { rules.between([from, error.destination()], None).map(drop) }
 }

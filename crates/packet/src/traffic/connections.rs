@@ -311,7 +311,7 @@ impl Connections {
         let Some(known) = entries.get(&key) else { return false };
         if flags & SYN != 0 {
             if from != known.node() {
-                known.denial.note_one_server();
+                known.denial.note_accepted(from);
             }
             return false;
         }
@@ -327,7 +327,7 @@ impl Connections {
                 self.mirror.set(known.place, &known.record(key));
                 return true;
             }
-            if from != known.node() && known.is_open() && is_kept && !known.denial.is_confirmed(now) {
+            if from != known.node() && known.is_open() && is_kept && !known.denial.is_confirmed(now, from) {
                 known.denial.note_withheld();
                 return true;
             }

@@ -112,7 +112,15 @@ impl Recorder {
         let leaves =
             is_stranded && segment.is_none_or(|(key, flags)| diverted.insert(now, key, flags, standby));
         let node = if all_leave(leaves) { standby } else { node };
-        let leaves_its_node = is_anycast && (is_silent || returns) && opens != Some(true);
+        let silent = if is_silent { server.node } else { standby };
+        let leaves_its_node = is_anycast
+            && (is_silent || returns)
+            && opens != Some(true)
+            && self
+                .traffic
+                .connections
+                .peek(self.traffic.connection_key(packet))
+                .is_none_or(|it| it == silent);
         if leaves_its_node {
             self.traffic.connections.relocate(now, self.traffic.connection_key(packet), node);
         }

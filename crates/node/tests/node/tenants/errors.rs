@@ -145,6 +145,29 @@ fn errors_arrive_by_a_wider_network_wherever_answers_would() {
 }
 
 #[test]
+fn so_do_those_of_a_router_whose_address_is_announced() {
+    let backup = "announce = ['10.1.0.0/16', '172.16.0.1/32']";
+    let mut network = with_settings([(3, SERVERS), (2, backup), (1, "accept_sources = ['10.1.7.0/24']")]);
+    assert!(arrives(&mut network, "172.16.0.1", &datagram(V4, 1, 7)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: an announced stranger passes for a relay")]
+fn a_stranger_behind_an_aggregate_gains_nothing_by_an_announced_address() {
+    let mut network = with_settings([(3, SERVERS), (2, "announce = ['10.1.0.0/16', '172.16.0.1/32']")]);
+    let has_arrived = arrives(&mut network, "172.16.0.1", &datagram(V4, 1, 7));
+    assert!(!has_arrived, "known issue: an announced stranger passes for a relay");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the receiver does not know a refused aggregate")]
+fn nor_by_the_receivers_refusal_of_the_aggregate() {
+    let mut network = with_settings([(3, SERVERS), (2, AGGREGATE), (1, "protect = ['10.1.99.0/24']")]);
+    let has_arrived = arrives(&mut network, "172.16.0.1", &datagram(V4, 1, 7));
+    assert!(!has_arrived, "known issue: the receiver does not know a refused aggregate");
+}
+
+#[test]
 fn an_error_passes_if_its_packet_came_by_the_other_gateway() {
     let (mut network, packet) = (with_gateways(&[2, 3]), datagram(V4, 1, 7));
     network.drain(2, None);

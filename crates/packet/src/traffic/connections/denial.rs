@@ -2,13 +2,13 @@
 //! client's other gateway.
 //!
 //! A reset is true if the client sends by this gateway after it, receives nothing new, and at once draws another.
-//! All are true if the server has accepted the connection by another node than it was called by.
+//! So is any by the node that the server has accepted the connection by.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64};
 
 use etherparse::TcpSlice;
-use neap_core::{Span, Time};
+use neap_core::{NodeId, Span, Time};
 
 use crate::IpPacket;
 
@@ -17,8 +17,8 @@ const ANSWERED_WITHIN: Span = Span::secs(3);
 
 #[derive(Default)]
 pub(super) struct Denial {
-    /// The address's nodes are gateways to one server, so no guess among them is wrong.
-    is_one_server: AtomicBool,
+    /// The node that the server has accepted the connection by, or zero.
+    accepted_by: AtomicU16,
     /// A reset has been withheld since the client's last segment.
     is_pending: AtomicBool,
     /// What the client acknowledged in its first segment after that, and until when a reset may be the answer.
@@ -27,8 +27,8 @@ pub(super) struct Denial {
 }
 
 impl Denial {
-    pub fn note_one_server(&self) {
-        self.is_one_server.store(true, Relaxed);
+    pub fn note_accepted(&self, by: NodeId) {
+        self.accepted_by.store(by.0, Relaxed);
     }
 
     pub fn note_withheld(&self) {
@@ -53,7 +53,7 @@ impl Denial {
     }
 
     /// Whether a reset that comes now is true.
-    pub fn is_confirmed(&self, now: Time) -> bool {
-        self.is_one_server.load(Relaxed) || now.0 < self.until.load(Relaxed)
+    pub fn is_confirmed(&self, now: Time, from: NodeId) -> bool {
+        self.accepted_by.load(Relaxed) == from.0 || now.0 < self.until.load(Relaxed)
     }
 }

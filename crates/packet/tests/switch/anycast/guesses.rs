@@ -274,3 +274,24 @@ fn the_only_reset_of_a_server_that_has_accepted_by_its_other_gateway_passes() {
         assert_eq!(ingress.answer(3, 1, RST), passes);
     }
 }
+
+#[test]
+fn that_lets_no_third_nodes_reset_pass() {
+    let mut ingress = Ingress::new(&[2, 3, 4]);
+    assert_eq!(ingress.tcp(1, super::SYN), 2);
+    assert!(ingress.answer(3, 1, super::SYN | ACK));
+    assert_eq!(ingress.tcp(1, ACK), 2);
+    assert_eq!([4, 3].map(|node| ingress.answer(node, 1, RST)), [false, true]);
+}
+
+/// The client has been at another gateway for a moment, and the resets for that one's guess are still under way.
+#[test]
+#[should_panic(expected = "known issue: a late reset passes for the answer to new data")]
+fn an_upload_outlasts_a_flap_of_its_gateway() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.open(1);
+    assert_eq!(byte(&mut ingress, 1), 2);
+    assert!(!ingress.answer(3, 1, RST));
+    assert_eq!([4, 5].map(|sequence| byte(&mut ingress, sequence)), [2; 2]);
+    assert!(!ingress.answer(3, 1, RST), "known issue: a late reset passes for the answer to new data");
+}

@@ -187,3 +187,17 @@ fn a_datagrams_fragments_all_go_where_its_service_does() {
     ingress.wait(1);
     assert_eq!([(2, 5060), (3, 80)].map(|(id, port)| gateways(&mut ingress, id, port)), [[3, 3], [2, 2]]);
 }
+
+#[test]
+fn an_anycast_connection_that_has_fled_to_the_standby_stays_through_its_drain() {
+    let mut ingress = Ingress::new(&[2, 3, 4]);
+    let segment = |flags| packet("10.0.0.1", "10.53.0.1", 6, &header(1, flags));
+    assert_eq!([SYN, ACK].map(|flags| ingress.send(segment(flags))), [2, 2]);
+    let (flow, ..) = ingress.traffic.remembered_flows(ingress.now, |_, _| true)[0];
+    let flows = [((NodeId(2), flow.id), Span::secs(5))].into();
+    ingress.directory.set_stranded(Stranded { flows, ..Stranded::default() });
+    ingress.wait(1);
+    assert_eq!(ingress.send(segment(ACK)), 3);
+    ingress.announce(3, true);
+    assert_eq!(ingress.send(segment(ACK)), 3);
+}
