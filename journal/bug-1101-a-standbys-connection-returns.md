@@ -22,7 +22,7 @@
 
 **Cost.** A write to the mirror as such a connection opens, closes and is forgotten. 0.4.0 takes those records for an anycast address that nobody announces.
 
-**Left.** Without `state_dir` or the keeper, both are still forgotten. Other flows than TCP depend on the verdict, which a restart forgets.
+**Left.** Without `state_dir` or the keeper, both are still forgotten. A tester showed that so they are after a start that takes the mirror over and then fails, which has no test of its own. Other flows than TCP depend on the verdict, which a restart forgets.
 
 ## Three more ways to lose a connection at the standby
 
@@ -37,3 +37,7 @@
 **Cost.** Another look-up for each packet to a prefix with a standby.
 
 **The tester of those,** a Claude model, found on real daemons that a session which had fled moved again when the standby was drained. It now moves only from the node at which it is silent. `an_anycast_connection_that_has_fled_to_the_standby_stays_through_its_drain` failed before.
+
+The same tester showed that a connection also returned to a gateway that was known to drop its priority, and hung there. It now stays. `a_silent_connection_does_not_leave_the_standby_for_a_node_that_drops_its_priority` failed before.
+
+**Cost of returning.** A fault of some seconds at the standby resets a connection that it translates, as one at the nearer gateway does.

@@ -184,6 +184,22 @@ fn a_single_flow_leaves_a_gateway_that_it_cannot_reach() {
     }
 }
 
+/// The way to the further gateway begins with the shorter tunnel, which is back first.
+#[test]
+#[should_panic(expected = "known issue: the first gateway that is back gets the traffic")]
+fn a_stall_of_the_sender_sends_nothing_to_another_gateway() {
+    let mut network = network(&[(1, 2, 10), (2, 3, 1), (1, 4, 1), (4, 5, 20)], [3, 5], &[]);
+    let stream = network.stream_to(1, 3, HOST);
+    let strays = |network: &Network| network[stream].arrived.values().filter(|it| it.node != 3).count();
+    network.run_for(REPAIR);
+    assert_eq!((strays(&network), network.lost(&[stream])), (0, 0));
+    for stall_ms in (1500..3500).step_by(200) {
+        network.stall(1, Span::millis(stall_ms));
+        network.run_for(REPAIR);
+    }
+    assert_eq!(strays(&network), 0, "known issue: the first gateway that is back gets the traffic");
+}
+
 #[test]
 fn an_anycast_session_that_has_left_its_node_stays_at_the_other() {
     let mut network = with_a_thin_stream();

@@ -90,7 +90,7 @@ impl Recorder {
             |flow| stranded.flows.get(&flow).is_some_and(|&lasted| !is_anycast || lasted >= GRACE);
         let is_call = || is_anycast || !dissection.headers().tuple.seems_answer();
         let is_silent = is_silent_at(here) && is_call();
-        let returns = !is_silent && is_silent_at(there);
+        let returns = !is_silent && is_silent_at(there) && !is_of_dark_kind();
         if returns {
             diverted.remove(self.traffic.connection_key(packet));
         }

@@ -201,3 +201,17 @@ fn an_anycast_connection_that_has_fled_to_the_standby_stays_through_its_drain() 
     ingress.announce(3, true);
     assert_eq!(ingress.send(segment(ACK)), 3);
 }
+
+#[test]
+fn a_silent_connection_does_not_leave_the_standby_for_a_node_that_drops_its_priority() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.strand(Some(Priority::Normal));
+    assert_eq!([SYN, ACK].map(|flags| ingress.gateway(1, flags)), [3, 3]);
+    let (flow, ..) = ingress.traffic.remembered_flows(ingress.now, |_, _| true)[0];
+    ingress.directory.set_stranded(Stranded {
+        kinds: [(NodeId(2), FlowKind::Priority(Priority::Normal))].into(),
+        flows: [((NodeId(3), flow.id), Span::secs(5))].into(),
+    });
+    ingress.wait(1);
+    assert_eq!(ingress.gateway(1, ACK), 3);
+}
