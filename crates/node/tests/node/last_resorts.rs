@@ -312,6 +312,23 @@ fn a_dark_flow_that_is_alone_under_its_label_takes_no_sound_one_along() {
 }
 
 #[test]
+fn a_protected_flow_that_passes_opens_a_dark_path_to_no_new_flow() {
+    let protect = "[[class]]\nname = 'calls'\nmatch = [{ dscp = [10] }]\nprotect = true\n";
+    let (mut network, _) = configured(THREE_WAYS, 100, protect);
+    let (sound, other) = (network.stream(1, 3, 700), network.stream(1, 2, 200));
+    (network[sound].every, network[sound].tos, network[other].every) =
+        (Span::millis(50), 10 << 2, Span(1250));
+    network.run_for(REPAIR);
+    network.wire(1, 2).drop_if(|it| is_for_3(it) && it.bytes.len() < 500);
+    network.run_for(REPAIR);
+    for port in 31_000..31_005 {
+        let new = network.stream(1, 3, 200);
+        (network[new].every, network[new].first_source_port) = (Span::millis(100), port);
+        assert!(share_lost(&mut network, new, Span::secs(4)) < 0.05, "{}", network[1].change_log);
+    }
+}
+
+#[test]
 fn a_suspect_that_the_flows_still_cross_refuses_no_drain() {
     let tunnels = [(1, 2, 2), (2, 3, 2), (2, 4, 5), (4, 3, 5), (2, 5, 15), (5, 3, 15)];
     let (mut network, _) = with_a_thin_stream(&tunnels);

@@ -49,8 +49,8 @@ pub(in crate::ingress) struct DarkPath {
     pub victims: Victims,
     /// The least share that arrives of any dark stream.
     pub passing: f64,
-    /// The streams of any path that have been seen to arrive meanwhile.
-    pub sound: Vec<StreamId>,
+    /// The priorities that have been seen to arrive on the vector's path meanwhile.
+    pub sound_on_vector: Vec<Priority>,
 }
 
 /// A poll that awaits its receipt.
@@ -430,12 +430,13 @@ impl Watch {
                 }
             }
             let passing = dark.map(|it| it.1.passing()).fold(1.0, f64::min);
-            let sound = self
-                .accounts
-                .iter()
-                .filter(|(_, it)| it.has_delivered_since(first) && it.suspected_since().is_none());
-            let (steps, sound) = (traced.steps.clone(), sound.map(|it| *it.0).collect());
-            (!victims.is_empty()).then_some(DarkPath { id, steps, victims, passing, sound })
+            let sound = self.accounts.iter().filter(|(id, it)| {
+                id.path == PathId::VECTOR.label()
+                    && it.has_delivered_since(first)
+                    && it.suspected_since().is_none()
+            });
+            let (steps, sound_on_vector) = (traced.steps.clone(), sound.map(|it| it.0.priority).collect());
+            (!victims.is_empty()).then_some(DarkPath { id, steps, victims, passing, sound_on_vector })
         };
         self.traces.iter().filter_map(verdict).collect()
     }

@@ -47,15 +47,18 @@ const MOST_TESTS: usize = 6;
 impl Route {
     /// Takes the verdict on a path. Returns whether its flows have left it.
     pub fn leave_dark_path(&mut self, node: &mut Node<'_>, cx: &mut Context, dark: DarkPath) -> bool {
-        let (now, DarkPath { id, steps, mut victims, passing, sound }) = (node.now, dark);
+        let (now, DarkPath { id, steps, mut victims, passing, sound_on_vector }) = (node.now, dark);
         let Some(path) = self.paths.get_mut(&id) else { return false };
         if id == PathId::VECTOR && !is_same(&path.steps, &steps) {
             (path.steps, path.hops) = (steps.clone(), Vec::new());
         }
-        // Protected flows may take the vector's tunnels under another label. What arrives under one is not dark under the other.
-        let twins = self.paths.iter().filter(|(twin, path)| **twin != id && is_same(&path.steps, &steps));
-        for stream in twins.flat_map(|(twin, _)| sound.iter().filter(|it| it.path == twin.label())) {
-            victims.priorities.retain(|&it| it != stream.priority || victims.flows.is_empty());
+        // Protected flows may take the vector's tunnels under a label of their own. They are too few to speak against what
+        // arrives on the vector, and their copies cover the new ones.
+        if Some(id) == self.first
+            && !victims.flows.is_empty()
+            && is_same(&self.paths[&PathId::VECTOR].steps, &steps)
+        {
+            victims.priorities.retain(|it| !sound_on_vector.contains(it));
         }
         if victims.flows.is_empty() && victims.services.is_empty() {
             let mut riders = node.flows(self.dest).into_iter().filter(|flow| flow.path == id);
