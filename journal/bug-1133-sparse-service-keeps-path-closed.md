@@ -6,10 +6,12 @@
 
 **Cause.** Only the services that had suffered may test the path, and each of three tests waited for ten packets.
 
-**Fix.** After 10 s, a test by services makes do with the packets that it has.
+**Fix.** After 10 s, a test by services makes do with the packets that it has, if the fault dropped all of them.
+
+**What failed.** At first that held for any fault. Another tester, a Claude model, showed on real daemons that one lucky query then reopened a path that dropped 70% (`no_lucky_query_opens_a_path_that_drops_most_packets`).
 
 **Not chosen.** Letting other flows test would lead the sparse service back onto a path that still drops it.
 
-**Cost.** Such a path still opens later than in 0.4.0: after about six of the service's queries. A sparse service that is only partly lost can pass by chance.
+**Cost.** Such a path still opens later than in 0.4.0: after about six of the service's queries. After a partial fault it still takes thirty.
 
 **Test.** `a_service_that_has_become_sparse_keeps_only_a_path_closed_that_still_drops_it`.

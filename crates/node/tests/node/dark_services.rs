@@ -89,6 +89,21 @@ fn a_service_that_has_become_sparse_keeps_only_a_path_closed_that_still_drops_it
 }
 
 #[test]
+fn no_lucky_query_opens_a_path_that_drops_most_packets() {
+    let (mut network, calls) = with_calls(1);
+    network[calls].every = Span::millis(50);
+    let began = network[calls].sent.len();
+    let mut turns = (0..4).cycle();
+    network.wire(1, 2).drop_if(move |it| is_for_3(it) && turns.next() != Some(0));
+    network.run_for(REPAIR * 2);
+    assert!(!is_on_short_path(&network, calls) && network[calls].arrived_since(began).count() > 0);
+    network[calls].every = Span::secs(11);
+    let steady = network.stream(1, 3, 200);
+    network[steady].every = Span::millis(20);
+    assert!(share_lost(&mut network, steady, REPAIR * 40) < 0.001, "{}", network[1].change_log);
+}
+
+#[test]
 fn queries_that_are_lost_by_chance_make_no_service_dark() {
     for loss in [0.02, 0.1, 0.25] {
         let (mut network, _) = with_a_thin_stream(&[(1, 2, 2), (2, 3, 2), (2, 4, 30), (4, 3, 30)]);
@@ -136,4 +151,21 @@ fn a_service_with_a_query_in_three_seconds_leaves_a_dark_path_in_time() {
     drop_calls(&mut network);
     let lost = share_lost(&mut network, calls, Span::secs(4));
     assert!(lost < 0.01, "known issue: polls seldom meet a sparse service's queries");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a sparse service alone tests a mended path")]
+fn a_new_flow_takes_a_mended_path_within_80_s_beside_a_sparse_service() {
+    let is_back = |every: Span| {
+        let (mut network, calls) = with_calls(1);
+        drop_calls(&mut network);
+        network[calls].every = every;
+        network.wire(1, 2).drop_if(|_| false);
+        let steady = network.stream(1, 3, 200);
+        network[steady].every = Span::millis(20);
+        network.run_for(REPAIR * 8);
+        is_on_short_path(&network, steady)
+    };
+    assert!(is_back(Span::millis(200)));
+    assert!(is_back(Span::secs(40)), "known issue: a sparse service alone tests a mended path");
 }
