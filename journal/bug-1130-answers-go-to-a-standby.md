@@ -6,7 +6,9 @@
 
 **Cause.** The server's node took the verdict for a reason to use the other gateway. That helps a caller. An answer is dropped there.
 
-**Fix.** Only calls go to a standby. A SYN with ACK is an answer, and so is any packet from a port under 32,768 to one above. A verdict of the far end moves no running TCP or QUIC connection.
+**Fix.** Only calls go to a standby. A SYN with ACK is an answer, and so is any packet from a port under 32,768 to one above.
+
+**What failed.** At first a verdict of the far end moved no running TCP or QUIC connection at all. Another tester, a Claude model, showed on real daemons that a caller's QUIC session then went unanswered for good (`so_does_a_quic_session`).
 
 **Not chosen.** The node does not remember which end of a flow sent first. Doing so would cost a look-up for every new flow.
 

@@ -106,10 +106,7 @@ impl Stranded {
         let StrandedPart { priorities, services, conversations } = part;
         let mut flows = node.flows(dest);
         flows.extend(node.ended_to(dest).into_iter().filter_map(|ended| ended.paused));
-        // A connection would not survive the move, and may yet survive the fault.
-        flows.retain(|flow| {
-            !flow.elastic && flow.services.is_some_and(|it| conversations.contains(&it.conversation()))
-        });
+        flows.retain(|flow| flow.services.is_some_and(|it| conversations.contains(&it.conversation())));
         let (priorities, services) = (priorities.into_iter().collect(), services.into_iter().collect());
         self.note_part(node.now, dest, &Victims { priorities, services, ..Victims::default() }, &flows);
     }

@@ -258,6 +258,23 @@ fn so_do_a_flow_and_a_service_whose_answers_alone_are_dropped() {
 }
 
 #[test]
+fn so_does_a_quic_session() {
+    let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+    let others = network.stream(2, 1, 200);
+    network[others].every = Span::millis(1);
+    let streams = [(20, 200, 30_000), (200, 1250, 443)].map(|(every_ms, size, port)| {
+        let stream = network.stream_to(1, 3, HOST);
+        (network[stream].every, network[stream].size) = (Span::millis(every_ms), size);
+        (network[stream].is_answered, network[stream].first_source_port) = (true, port);
+        stream
+    });
+    network.run_for(REPAIR);
+    network.wire(2, 1).drop_if(|it| ingress(it) == Some(3) && it.bytes.len() > 700);
+    network.run_for(REPAIR);
+    assert_eq!(sole_gateways(&mut network, streams), [3, 4].map(Some));
+}
+
+#[test]
 fn answers_keep_a_gateway_whose_calls_are_dropped_for_a_while() {
     assert_eq!([1, 10, usize::MAX].map(|call_length| astray_answers(33_000, call_length)), [0; 3]);
 }
