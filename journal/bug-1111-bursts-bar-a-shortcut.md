@@ -16,10 +16,11 @@ The receipts then judge the line. If the flow's stream loses packets in both hal
 - A price that fell with the loss was gone as soon as the flow had left.
 - A trial that a repair ended left no verdict, and was repeated every few seconds. It now counts as failed until it has passed.
 - Bursts that are too long for any queue were taken to be lost unseen. But a line's reported capacity can fall tenfold for seconds after a burst. They now need one reading with a loss.
+- A protected flow tried the line that its copies already took, and lost 27% for a minute. A tester of this fix, a Claude model, showed that on real daemons. Protected flows now try nothing (`a_protected_flow_tries_no_such_path`).
 - A longer time constant alone would only have moved the threshold.
 
 **Cost.** If the queue is too short, the flow loses part of each burst for a hold, and up to about 90 s. Before, it was never moved there. Each entry of the flow table has 16 more bytes.
 
-**What is left.** The loss of a stream is not told apart by flow. So a line that loses over 0.2% by chance fails every trial, and bursts that lose under 0.2% of their stream pass. A flow that came to the line without a trial prices the loss by its share of the whole stream, and may stay. A restart of the ingress forgets the verdicts.
+**What is left.** The loss of a stream is not told apart by flow. So a line that loses over 0.2% by chance fails every trial, and bursts that lose under 0.2% of their stream pass. A flow that came to the line without a trial prices the loss by its share of the whole stream, and may stay. A restart of the ingress forgets the verdicts, so a failed trial is repeated, as that tester also showed (`a_restart_repeats_no_trial`, expected to fail).
 
 **Tests.** `a_flow_takes_a_far_shorter_path_on_which_its_bursts_only_queue` and `a_flow_stays_on_a_far_shorter_path_on_which_its_bursts_only_queue` were expected to fail, and pass. They now try more cases, and allow for [bug 1135](bug-1135-burst-passes-for-overload.md), which has its own test. `a_flow_gives_up_a_far_shorter_path_for_good_if_that_loses_its_bursts` and the tests beside it guard against lasting loss. The last four in `paused_flows.rs` show the cost and what is left, and are expected to fail.

@@ -475,7 +475,9 @@ impl<'a> Planner<'a> {
             let found = same.map(|last| (whole, Arc::clone(&last.to))).or_else(|| {
                 let found = search(whole, worth_taking(present), false);
                 let best = found.as_ref().map_or(present, |(_, to)| length(to));
-                flow.bursts.and_then(|_| search(eased, worth_taking(best) - prices.of(&flow), true)).or(found)
+                // A protected flow must not risk its packets, and its copies may have the short line already.
+                let may_try = flow.bursts.filter(|_| !flow.protected);
+                may_try.and_then(|_| search(eased, worth_taking(best) - prices.of(&flow), true)).or(found)
             });
             let Some((claimed, to)) =
                 found.filter(|(_, to)| is_changing || !this.refusals.is_worth_waiting(present, length(to)))

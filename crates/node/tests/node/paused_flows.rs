@@ -1,6 +1,6 @@
 //! Flows that send a burst every few seconds, and so seem to have ended for most of the time.
 
-use neap_core::Span;
+use neap_core::{Span, Time};
 
 use crate::network::Network;
 use crate::restarts::narrow;
@@ -154,6 +154,9 @@ struct Video {
     has_company: bool,
     /// The share that the line loses by chance.
     loss: f64,
+    is_protected: bool,
+    /// Its sender restarts after so many key frames.
+    restart: Option<u64>,
 }
 
 impl Video {
@@ -165,6 +168,8 @@ impl Video {
         from: 1,
         has_company: false,
         loss: 0.0,
+        is_protected: false,
+        restart: None,
     };
 
     /// The median delay at the end, the number of key frames that were not whole, and the sender's changes.
@@ -175,6 +180,10 @@ impl Video {
         if self.loss > 0.0 {
             network.lose_at_random(1, 2, self.loss);
         }
+        if self.is_protected {
+            network[self.from].config +=
+                "[[class]]\nname = 'video'\nmatch = [{ ports = [5000] }]\nprotect = true\n";
+        }
         network.start_all();
         network.run_for(Span::secs(10));
         if self.has_company {
@@ -183,6 +192,10 @@ impl Video {
         }
         let flow = network.stream(self.from, 3, 1200);
         for frame in 0..seconds / 2 {
+            if Some(frame) == self.restart {
+                network[flow].next = Time::NEVER;
+                network.restart(self.from);
+            }
             if frame == 6 {
                 [(1, 2), (2, 1)].into_iter().for_each(|(a, b)| network.wire(a, b).delay = Span::millis(1));
             }
@@ -249,6 +262,20 @@ fn a_flow_gives_up_a_far_shorter_path_for_good_if_that_loses_its_bursts() {
     let shallow = Video { queue_ms: 50, ..Video::FAR };
     shallow.ends_on_the_far_way();
     Video { from: 4, has_company: true, ..shallow }.ends_on_the_far_way();
+}
+
+#[test]
+fn a_protected_flow_tries_no_such_path() {
+    let (_, damaged, changes) = Video { queue_ms: 30, is_protected: true, ..Video::FAR }.play(140);
+    assert_eq!(damaged, 0, "{changes}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart forgets a failed trial")]
+fn a_restart_repeats_no_trial() {
+    let [once, again] =
+        [None, Some(110)].map(|restart| Video { queue_ms: 30, restart, ..Video::FAR }.play(300).1);
+    assert!(again < once + 5, "known issue: a restart forgets a failed trial");
 }
 
 #[test]
