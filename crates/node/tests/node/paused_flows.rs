@@ -265,6 +265,16 @@ fn a_flow_gives_up_a_far_shorter_path_for_good_if_that_loses_its_bursts() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: every line is taken to queue for 50 ms")]
+fn small_bursts_leave_a_line_with_a_still_smaller_queue() {
+    for key_frame in 13..25 {
+        let (delay, damaged, _) = Video { key_frame, queue_ms: 15, at_first_ms: 1, ..Video::FAR }.play(200);
+        assert!(delay < Span::millis(210));
+        assert!(damaged < 50, "known issue: every line is taken to queue for 50 ms");
+    }
+}
+
+#[test]
 fn a_protected_flow_tries_no_such_path() {
     let (_, damaged, changes) = Video { queue_ms: 30, is_protected: true, ..Video::FAR }.play(140);
     assert_eq!(damaged, 0, "{changes}");
