@@ -6,12 +6,12 @@
 
 **Cause.** Only the services that had suffered may test the path, and each of three tests waited for ten packets.
 
-**Fix.** After 10 s, a test by services makes do with the packets that it has, if the fault dropped all of them.
+**Fix.** After 10 s, a test by services makes do with the packets that it has. If those few pass the dark path, the other flows may test it.
 
-**What failed.** At first that held for any fault. Another tester, a Claude model, showed on real daemons that one lucky query then reopened a path that dropped 70% (`no_lucky_query_opens_a_path_that_drops_most_packets`).
+**What failed.** At first those few opened the path. Another tester, a Claude model, showed on real daemons that one lucky query then reopened a path that dropped 70% (`no_lucky_query_opens_a_path_that_still_drops_half`). Trusting them only after a total loss did not help, as that fault had begun as one.
 
-**Not chosen.** Letting other flows test would lead the sparse service back onto a path that still drops it.
+**Not chosen.** Letting other flows test from the start would lead the sparse service back onto a path that still drops it.
 
-**Cost.** Such a path still opens later than in 0.4.0: after about six of the service's queries. After a partial fault it still takes thirty.
+**Cost.** Such a path still opens later than in 0.4.0: after about six of the service's queries. A sparse service that alone is partly lost can be led back by chance.
 
 **Test.** `a_service_that_has_become_sparse_keeps_only_a_path_closed_that_still_drops_it`.

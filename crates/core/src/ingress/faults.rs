@@ -72,24 +72,12 @@ pub(super) struct Fault {
     /// The path itself passed its last test.
     pub(super) mended: bool,
     pub(super) tests: usize,
-    /// Its victims were seen to lose all their packets, so one that arrives shows a mend.
-    pub(super) is_total: bool,
 }
 
 impl Fault {
     pub(super) fn new(now: Time, steps: Vec<Step>, victims: Victims) -> Self {
         let suspects = steps.iter().map(|step| step.tunnel).collect();
-        Self {
-            steps,
-            suspects,
-            victims,
-            found: now,
-            needed: now,
-            mapped: now,
-            mended: false,
-            tests: 0,
-            is_total: false,
-        }
+        Self { steps, suspects, victims, found: now, needed: now, mapped: now, mended: false, tests: 0 }
     }
 
     pub(super) fn hits(&self, flow: &Flow) -> bool {

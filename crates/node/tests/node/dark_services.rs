@@ -89,14 +89,11 @@ fn a_service_that_has_become_sparse_keeps_only_a_path_closed_that_still_drops_it
 }
 
 #[test]
-fn no_lucky_query_opens_a_path_that_drops_most_packets() {
+fn no_lucky_query_opens_a_path_that_still_drops_half() {
     let (mut network, calls) = with_calls(1);
-    network[calls].every = Span::millis(50);
-    let began = network[calls].sent.len();
-    let mut turns = (0..4).cycle();
+    drop_calls(&mut network);
+    let mut turns = (0..2).cycle();
     network.wire(1, 2).drop_if(move |it| is_for_3(it) && turns.next() != Some(0));
-    network.run_for(REPAIR * 2);
-    assert!(!is_on_short_path(&network, calls) && network[calls].arrived_since(began).count() > 0);
     network[calls].every = Span::secs(11);
     let steady = network.stream(1, 3, 200);
     network[steady].every = Span::millis(20);

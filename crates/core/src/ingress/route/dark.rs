@@ -39,8 +39,8 @@ const KEPT_AT_MOST: Span = Span::secs(3600);
 const EARLY_RETURN_EVERY: Span = Span::secs(600);
 /// A test takes this many packets, and passes if it loses at most a fifth.
 const TEST_PACKETS: u32 = 10;
-/// While only some services may test a path, all other flows wait for them. If it dropped everything, such a test makes
-/// do with the packets of this time.
+/// While only some services may test a path, all other flows wait for them. So such a test makes do with the packets of
+/// this time. Too few show no mend, but let the other flows test.
 const SERVICES_TEST_FOR: Span = Span::secs(10);
 /// The most routes that run a test at once. Together they use under half of the allowance for links in trouble.
 const MOST_TESTS: usize = 6;
@@ -76,8 +76,7 @@ impl Route {
             }
             self.faults.known.remove(0);
         }
-        let is_total = victims.priorities.is_empty() || passing == 0.0;
-        self.faults.known.push(Fault { is_total, ..Fault::new(now, steps, victims) });
+        self.faults.known.push(Fault::new(now, steps, victims));
         self.spare_sound_flows(node, cx, id, passing);
         let has_left = self.escape(node, cx, id);
         if !has_left {
@@ -270,13 +269,17 @@ impl Route {
             test.tally.map_or((0, 0), |it| (it.0.saturating_add(sent), it.1.saturating_add(lost)));
         test.tally = Some((sent, lost));
         let may_be_short = matches!(test.witness.kinds[..], [FlowKind::Service(_), ..])
-            && self.faults.known.iter().all(|it| it.is_total);
+            && self.faults.known.iter().all(|it| !it.victims.priorities.is_empty());
         let needed =
             if may_be_short && node.now - test.began >= SERVICES_TEST_FOR { 1 } else { TEST_PACKETS };
         let Some(test) = self.faults.test.take_if(|_| sent >= needed) else { return };
         let passed = lost <= sent / 5;
         for fault in self.faults.known.iter_mut().filter(|fault| fault.is_tested_by(&test.witness)) {
-            if fault.lies_on(&test.steps) {
+            if sent < TEST_PACKETS {
+                if passed && fault.lies_on(&test.steps) {
+                    fault.victims.services.clear();
+                }
+            } else if fault.lies_on(&test.steps) {
                 fault.mended = passed;
             } else if passed {
                 fault.suspects.retain(|&tunnel| !crosses(&test.steps, tunnel));
