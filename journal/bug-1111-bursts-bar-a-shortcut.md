@@ -23,4 +23,4 @@ The receipts then judge the line. If the flow's stream loses packets in both hal
 
 **What is left.** The loss of a stream is not told apart by flow. So a line that loses over 0.2% by chance fails every trial, and bursts that lose under 0.2% of their stream pass. A flow that came to the line without a trial prices the loss by its share of the whole stream, and may stay. A restart of the ingress forgets the verdicts, so a failed trial is repeated, as that tester also showed (`a_restart_repeats_no_trial`, expected to fail).
 
-**Tests.** `a_flow_takes_a_far_shorter_path_on_which_its_bursts_only_queue` and `a_flow_stays_on_a_far_shorter_path_on_which_its_bursts_only_queue` were expected to fail, and pass. They now try more cases, and allow for [bug 1135](bug-1135-burst-passes-for-overload.md), which has its own test. `a_flow_gives_up_a_far_shorter_path_for_good_if_that_loses_its_bursts` and the tests beside it guard against lasting loss. The last four in `paused_flows.rs` show the cost and what is left, and are expected to fail.
+**Tests.** `a_flow_takes_a_far_shorter_path_on_which_its_bursts_only_queue` and `a_flow_stays_on_a_far_shorter_path_on_which_its_bursts_only_queue` were expected to fail, and pass. They now try more cases, and allow for [bug 1135](bug-1135-burst-passes-for-overload.md), and their strict form is `so_it_always_ends_on_the_short_way`, which is expected to fail for it. `a_flow_gives_up_a_far_shorter_path_for_good_if_that_loses_its_bursts` and the tests beside it guard against lasting loss. The last four in `paused_flows.rs` show the cost and what is left, and are expected to fail.

@@ -8,4 +8,4 @@
 
 **No fix was tried,** for lack of time. A flow whose bursts are known to queue returns after its hold.
 
-**Test.** `nor_is_it_shed_from_there` is expected to fail.
+**Test.** `nor_is_it_shed_from_there` and `so_it_always_ends_on_the_short_way` are expected to fail.

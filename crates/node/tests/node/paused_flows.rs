@@ -257,6 +257,22 @@ fn nor_is_it_shed_from_there() {
     }
 }
 
+/// The two tests of flows whose bursts only queue, with no allowance for being shed.
+#[test]
+#[should_panic(expected = "known issue: a flow that was shed ends on the slow way")]
+fn so_it_always_ends_on_the_short_way() {
+    for key_frame in [10].into_iter().chain(38..58) {
+        for (direct_ms, at_first_ms) in [(200, 300), (45, 1)] {
+            let video = Video { key_frame, direct_ms, at_first_ms, ..Video::FAR };
+            let (delay, damaged, changes) = video.play(140);
+            let issue =
+                if changes.contains("spill") { "known issue: a flow that was shed" } else { "a flow" };
+            assert!(delay < Span::millis(20), "{issue} ends on the slow way: {video:?}");
+            assert!(damaged == 0 || key_frame > 50, "{video:?}");
+        }
+    }
+}
+
 #[test]
 fn a_flow_gives_up_a_far_shorter_path_for_good_if_that_loses_its_bursts() {
     let shallow = Video { queue_ms: 50, ..Video::FAR };
