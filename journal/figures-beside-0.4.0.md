@@ -1,4 +1,6 @@
-# The figures of dd9e228c beside 0.4.0
+# The figures of later builds beside 0.4.0
+
+## dd9e228c
 
 The methods are in [the manual](../docs/performance.md), with forwarding measured for 2 s. The builds ran in turn on one VM of 32 cores, which failed before the last run. All runs were valid, and broke no promise.
 
@@ -22,3 +24,26 @@ The methods are in [the manual](../docs/performance.md), with forwarding measure
 | 7401 | 8 | 0.11; 0.001 | 4.5 | 1.08 | 0; 0; 4; 1 |
 
 Beside the published run of 0.4.0, the outage's p99 is longer, and the peak of control traffic has risen from 690 to about 1,000 kB/s a node.
+
+## 2d13335f: a thousand daemons
+
+The builds ran in turn under `CASES=site DURATION=80 scripts/bench-fleet`. The first run of 0.4.0 was invalid, as the VM waited for its host.
+
+| | 0.4.0 | 2d13335f |
+|---|---|---|
+| flaps | 8,072, 0, 0 | 10, 0, 0 |
+| lost, % | 0.24, 0.03, 0.06 | 0.07, 0.03, 0.04 |
+| outage p99, s | 5.9, 1.8, 1.9 | 2.4, 1.9, 2.2 |
+| converged after, s | 30, 13, 13 | 15, 15, 15 |
+| broken | flapping, Repair and Locality; Locality; none | flapping and Locality; none; Locality |
+
+## d0a2f3c9: simulated networks
+
+The search's figures are in the manual. Repair fails on seeds 15102939, 15109128 and 15117586, as in 0.4.0; none was traced. Routes swing in 12 networks, against 14.
+
+| seeds 9101 to 9120 | 0.4.0 | d0a2f3c9 |
+|---|---|---|
+| `bursts`: networks that break a verdict | 6, all by flapping | 5: 4 by flapping, and 2 by stuck flows |
+| Gbit lost in all | 50.9 | 50.5 |
+| `shared-fate`: networks that break a verdict | 0 | 0 |
+| Gbit lost in all | 31.3 | 31.3 |
