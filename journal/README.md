@@ -19,7 +19,7 @@ These were open in 0.4.0, or found since:
 |---|---|
 | fixed | [401](bug-401-brief-stalls-slow-bulk.md), [497](bug-497-lossy-tunnel-between-gateways.md), [701](bug-701-one-table-for-parallel-tunnels.md), [702](bug-702-sole-relay.md), [732](bug-732-a-pause-passes-for-loss.md), [733](bug-733-a-price-outlasts-its-loss.md), [805](bug-805-exit-with-data-unread.md), [818](bug-818-catching-up-overfills-a-pace.md), [819](bug-819-protected-packets-in-pieces.md), [836](bug-836-size-limit-learned-late.md), [846](bug-846-polls-starve-the-map.md), [847](bug-847-detours-lapse-on-a-full-stream.md), [848](bug-848-group-move-overloads-a-leaf.md), [849](bug-849-new-flows-stuck-after-a-switch.md), [850](bug-850-drain-beside-a-dark-path.md), [851](bug-851-barred-tunnel-beside-a-drain.md), [852](bug-852-group-move-spends-a-members-hold.md), [853](bug-853-a-stop-costs-more-than-a-kill.md), [857](bug-857-translated-traffic-takes-default-route.md), [859](bug-859-guard-after-stop-writes-no-seal.md), [860](bug-860-seal-lapses.md), [861](bug-861-exit-with-tproxy-never-withdraws.md), [862](bug-862-seal-drops-what-a-rule-exempts.md), [864](bug-864-ipv6-udp-server-silent.md), [866](bug-866-why-denies-guard-of-own-network.md), [867](bug-867-moved-exit-unseals-clients.md), [868](bug-868-restored-state-unguards-revoked.md), [869](bug-869-revoked-network-forgotten.md), [870](bug-870-lost-key-not-retired.md), [871](bug-871-old-file-rolls-policy-back.md), [872](bug-872-revoked-interface-stays-open.md), [873](bug-873-going-back-withdraws-networks.md), [874](bug-874-apply-after-start-skips-force.md), [876](bug-876-tenants-cut-unforced.md), [877](bug-877-rebuilt-node-stays-lost.md), [878](bug-878-forget-hides-what-stays.md), [879](bug-879-many-classes-slow-restart.md), [881](bug-881-test-packet-replaces-data.md), [882](bug-882-pausing-flow-uncopied.md), [883](bug-883-copies-stay-on-drained-relay.md), [884](bug-884-drain-counts-copies.md), [885](bug-885-copies-crowd-out-originals.md), [887](bug-887-xdp-reorders-mixed-sizes.md), [888](bug-888-gateway-restart-darkens-leaf.md), [889](bug-889-originals-stay-on-a-stopping-relay.md), [890](bug-890-reloaded-file-cannot-start.md), [891](bug-891-routing-header-gets-no-copy.md), [892](bug-892-rolled-back-egress.md), [893](bug-893-ttl-before-old-relay.md), [894](bug-894-fast-path-skips-egress-rewrite.md), [895](bug-895-sla-own-crash-and-stall.md), [896](bug-896-sla-refused-network.md), [897](bug-897-sla-former-site.md), [898](bug-898-history-all-clear-tenants.md), [899](bug-899-sla-unreadable-file.md), [900](bug-900-sla-far-end-without-reports.md), [902](bug-902-history-names-dead-path.md), [903](bug-903-duplicate-series.md), [904](bug-904-leaf-keeps-mute-gateway.md), [905](bug-905-drain-misses-anycast-connections.md), [907](bug-907-sick-gateway-diverts-clients.md), [908](bug-908-policy-wait-resets-anycast.md), [911](bug-911-moved-provider-lost-at-restart.md), [912](bug-912-bound-device-answers-from-elsewhere.md), [913](bug-913-crossed-calls-never-rekey.md), [915](bug-915-too-big-misses-anycast-node.md), [916](bug-916-half-closed-anycast-reset.md), [920](bug-920-new-id-boots-unguarded.md), [921](bug-921-guard-silent-on-damaged-state.md), [922](bug-922-change-log-stops-start.md), [923](bug-923-unstored-drain-exits-0.md), [924](bug-924-new-endpoint-ends-drain.md), [926](bug-926-restored-exit-unseals-clients.md), [928](bug-928-drain-counts-on-shunned-tunnel.md), [930](bug-930-why-omits-refused-packets.md), [931](bug-931-site-map-misses-new-node.md), [932](bug-932-one-priority-moves-the-others.md), [933](bug-933-bulk-leaves-flow-uncopied.md), [934](bug-934-protected-anycast-stays-far.md), [936](bug-936-senders-repeats-hide-loss.md), [943](bug-943-flush-cuts-off-udp-caller.md), [944](bug-944-rewrite-hides-deleted-gate.md), [947](bug-947-boot-guard-hides-lan.md), [948](bug-948-untracked-named-server-silent.md), [949](bug-949-flush-after-boot-leaks-prefix-in-lan.md), [950](bug-950-tunnel-outlasts-refused-revocation.md), [951](bug-951-reinstate-for-unapplied-revocation.md), [954](bug-954-dark-relay-with-tenants.md), [960](bug-960-crash-in-a-pause.md), [961](bug-961-originals-move-onto-copies.md), [962](bug-962-reload-before-disk.md), [963](bug-963-first-read-overtakes.md), [964](bug-964-pause-taken-for-delay.md), [965](bug-965-narrowed-network-seems-served.md), [966](bug-966-short-flows-make-gaps.md), [967](bug-967-wider-prefix-hides-dead-site.md), [968](bug-968-drained-anycast-reset.md), [969](bug-969-bound-device-renumbered.md), [970](bug-970-sla-omits-wait-in-device.md), [971](bug-971-sla-restart-forgets-networks.md), [973](bug-973-sla-omits-low-ttl.md), [974](bug-974-sla-dashes.md), [985](bug-985-a-dropped-check-keeps-a-link-due.md), [986](bug-986-a-mended-gateway-stays-shunned.md), [987](bug-987-a-mended-path-stays-closed.md), [988](bug-988-a-gateways-dark-way-back.md), [1000](bug-1000-new-flows-start-on-a-dark-path.md), [1001](bug-1001-traceroute-costs-sla-its-figures.md), [1002](bug-1002-restart-forgets-dark-paths.md), [1005](bug-1005-brief-darkness-resets-anycast.md), [1006](bug-1006-suspects-refuse-a-drain.md), [1007](bug-1007-stray-tests-open-a-dark-path.md), [1008](bug-1008-path-tests-fail-a-drain.md), [1009](bug-1009-sound-flow-tests-a-dark-path.md), [1010](bug-1010-sound-flow-taken-to-a-last-resort.md), [1011](bug-1011-revoked-network-not-lacking.md), [1012](bug-1012-sla-omits-wider-network.md), [1013](bug-1013-renumbered-clone-loses-state.md), [1014](bug-1014-apply-takes-hub-behind-leaf-for-dead.md), [1015](bug-1015-apply-calls-stopped-node-running.md), [1018](bug-1018-senders-tenants-refuse-a-drain.md), [1020](bug-1020-uncopied-originals-overload-a-path.md), [1022](bug-1022-route-turns-under-packets.md), [1024](bug-1024-no-copies-after-second-path-fails.md), [1025](bug-1025-excused-loss-is-never-tested.md), [1026](bug-1026-a-flow-stays-in-a-narrow-hole.md), [1028](bug-1028-a-return-leaves-detours-behind.md), [1029](bug-1029-relay-and-gateway-share-tenants.md), [1030](bug-1030-lifting-cuts-off-unreloaded-nodes.md), [1031](bug-1031-empty-state-calls-refused-minutes-complete.md), [1032](bug-1032-dead-node-vanishes-from-status.md), [1033](bug-1033-scenario-drops-priority-and-protection.md), [1034](bug-1034-relay-edit-leaks-by-detour.md), [1036](bug-1036-published-connection-dies-after-route-flap.md), [1037](bug-1037-helpers-connections-dropped.md), [1038](bug-1038-screen-drops-macvlan-guest.md), [1039](bug-1039-neighbour-answered-from-wrong-address.md), [1040](bug-1040-working-exit-withdraws.md), [1043](bug-1043-reached-peer-lifts-guard.md), [1044](bug-1044-dead-exit-returns.md), [1045](bug-1045-tos-rule.md), [1046](bug-1046-units-miss-socket-and-firewall.md), [1047](bug-1047-shared-next-hop-refuses-bound-call.md), [1048](bug-1048-masqueraded-answers-leak.md), [1049](bug-1049-former-lan-leaks-after-boot.md), [1050](bug-1050-boot-screen-takes-clsact.md), [1051](bug-1051-an-unavoidable-loss-lifts-the-hold.md), [1052](bug-1052-new-crowd-on-held-routes.md), [1053](bug-1053-drain-blind-to-drops-for-relay.md), [1055](bug-1055-tests-overload-a-narrow-line.md), [1056](bug-1056-reload-returns-before-the-repair.md), [1057](bug-1057-forbidden-flows-count-as-lost.md), [1058](bug-1058-short-stalls-raise-the-worst-delay.md), [1059](bug-1059-relay-counts-no-refusals.md), [1060](bug-1060-third-tenants-router.md), [1061](bug-1061-history-misses-other-gateway.md), [1063](bug-1063-relays-drain-asks-no-gateway.md), [1066](bug-1066-drain-check-omits-vni.md), [1067](bug-1067-reload-returns-before-the-routes.md), [1068](bug-1068-refetching-node-outlasts-revocation.md), [1069](bug-1069-forget-loses-figures.md), [1070](bug-1070-drain-check-misses-short-flows.md), [1071](bug-1071-large-revocation-ends-sound-tunnels.md), [1072](bug-1072-seal-rebuilt-in-a-storm.md), [1073](bug-1073-an-overload-hides-a-dark-path.md), [1074](bug-1074-a-drained-sender-stays-dark.md), [1075](bug-1075-short-flows-finish-no-test.md), [1076](bug-1076-sla-misses-stall-of-both-ends.md), [1077](bug-1077-minor-route-withdraws-an-exit.md), [1078](bug-1078-quiet-minute-keeps-a-dead-exit.md), [1080](bug-1080-drain-misses-running-connections.md), [1083](bug-1083-copies-stay-on-a-dark-path.md), [1084](bug-1084-overflow-shares-the-copies-path.md), [1085](bug-1085-stale-route-beyond-a-sole-relay.md), [1086](bug-1086-mended-path-could-not-be-tested.md), [1087](bug-1087-dark-priority-ignores-quotas.md), [1088](bug-1088-refuge-needs-a-route.md), [1089](bug-1089-silent-flow-acquits-its-stream.md), [1090](bug-1090-past-strain-explains-loss.md), [1091](bug-1091-a-fault-on-an-idle-tunnel.md), [1092](bug-1092-a-move-outlives-its-gain.md), [1093](bug-1093-a-move-just-before-the-best-path-reopens.md), [1095](bug-1095-a-sound-second-passes-for-a-recovery.md), [1096](bug-1096-a-relays-short-waits.md), [1097](bug-1097-phantom-loss-in-the-simulator.md), [1098](bug-1098-sound-flow-passes-shared-test.md), [1099](bug-1099-a-trickle-keeps-a-dead-exit.md), [1100](bug-1100-an-exit-returns-late.md), [1103](bug-1103-dark-answers-keep-their-gateway.md), [1104](bug-1104-screen-drops-router-guest.md), [1107](bug-1107-too-big-by-a-wider-gateway.md), [1108](bug-1108-repeated-beats-hide-loss.md), [1112](bug-1112-dark-flow-keeps-sound-ones-slow.md), [1113](bug-1113-narrower-prefix-at-other-gateway.md), [1117](bug-1117-renamed-node-revokes-fresh-id.md), [1118](bug-1118-lost-ids-renumber-despite-policy.md), [1119](bug-1119-new-address-inside-a-lan.md), [1120](bug-1120-one-train-erases-a-stored-capacity.md), [1125](bug-1125-history-misses-seal-drops.md), [1127](bug-1127-sla-misses-seal-drops.md), [1128](bug-1128-history-blames-the-future.md), [1129](bug-1129-relisted-path-seems-empty.md), [1131](bug-1131-fragments-split-between-gateways.md), [1132](bug-1132-long-detour-called-dark.md), [1133](bug-1133-sparse-service-keeps-path-closed.md), [1134](bug-1134-dark-protected-flow-evicts-sound-ones.md), [1137](bug-1137-a-dropped-packet-opens-the-seal.md), [1138](bug-1138-the-hosts-failover-withdraws-an-exit.md), [1139](bug-1139-a-policy-announces-a-dead-exit.md), [1141](bug-1141-probes-leave-the-exit.md), [1143](bug-1143-sample-excuses-refusals.md) |
 | partly fixed | [295](bug-295-a-cut-beside-bursty-tunnels.md), [387](bug-387-unseen-gateway-passes-for-router.md), [400](bug-400-a-cut-passes-for-a-burst.md), [631](bug-631-network-around-tunnels-ends.md), [640](bug-640-flush-of-both-defences.md), [670](bug-670-ring-retries-lose-data.md), [673](bug-673-a-late-neighbour-holds-the-gate.md), [675](bug-675-long-turns-in-a-restart.md), [755](bug-755-cache-outlasts-the-gate.md), [854](bug-854-untuned-networks-break-verdicts.md), [856](bug-856-named-interface-passes-exit.md), [858](bug-858-bound-socket-reaches-proxy-arp.md), [863](bug-863-wildcard-udp-server-answers-by-exit.md), [865](bug-865-exit-client-locked-out-without-daemon.md), [875](bug-875-guard-locks-caller-out.md), [880](bug-880-dns-taken-for-vxlan.md), [886](bug-886-full-line-strips-dscp.md), [901](bug-901-repeats-hide-loss.md), [906](bug-906-dark-path-keeps-its-gateway.md), [909](bug-909-drained-anycast-keeps-queries.md), [910](bug-910-restart-returns-a-flow-to-a-dark-path.md), [914](bug-914-second-gateway-resets-anycast.md), [917](bug-917-path-check-leads-round-tenants.md), [918](bug-918-many-anycast-connections-slow-restart.md), [919](bug-919-wrapper-class-refused.md), [925](bug-925-drain-hands-traffic-to-refusal.md), [927](bug-927-stored-capacity-keeps-a-line-idle.md), [929](bug-929-low-bandwidth-refuses-a-drain.md), [935](bug-935-copies-pass-enforcing-relay.md), [940](bug-940-preferred-uplink-meets-source-rule.md), [941](bug-941-named-udp-server-on-high-port.md), [942](bug-942-new-address-reaches-proxy-arp.md), [945](bug-945-clone-passes-for-owner.md), [946](bug-946-core-dump-holds-keys.md), [952](bug-952-own-table-hides-lan.md), [953](bug-953-second-hub-never-answers.md), [972](bug-972-sla-one-flows-gap.md), [975](bug-975-drain-check-unknown-exits-0.md), [1003](bug-1003-overflows-in-a-row.md), [1004](bug-1004-dark-priority-keeps-its-gateway.md), [1016](bug-1016-forged-icmp-errors.md), [1017](bug-1017-marked-bulk-defeats-pacing.md), [1019](bug-1019-earlier-refusals-undo-a-drain.md), [1021](bug-1021-drained-restart-loses.md), [1023](bug-1023-marks-starve-a-shrunk-line.md), [1027](bug-1027-a-false-limit-lifts-holds.md), [1035](bug-1035-refused-packets-withdraw-an-exit.md), [1041](bug-1041-stateless-nat-sealed.md), [1042](bug-1042-busy-wildcard-server-silent.md), [1054](bug-1054-bursts-overflow-a-shortcut.md), [1062](bug-1062-apply-takes-lan-from-its-router.md), [1064](bug-1064-drain-undone-for-old-refusals.md), [1065](bug-1065-repeated-drain-ignores-refusals.md), [1081](bug-1081-sole-relay-restart-drops-detours.md), [1082](bug-1082-restart-renumbers-links.md), [1094](bug-1094-bursts-pass-for-a-policer.md), [1101](bug-1101-a-standbys-connection-returns.md), [1102](bug-1102-exit-stays-behind-kill-switch.md), [1105](bug-1105-true-reset-withheld.md), [1106](bug-1106-search-resets-in-a-restart.md), [1109](bug-1109-drain-misses-refusals.md), [1110](bug-1110-strict-filter-drops-port-into-overlay.md), [1111](bug-1111-bursts-bar-a-shortcut.md), [1114](bug-1114-a-monitor-withdraws-an-exit.md), [1115](bug-1115-stranger-behind-an-aggregate.md), [1116](bug-1116-revoked-id-leaves-key-valid.md), [1121](bug-1121-first-policy-drops-lan.md), [1122](bug-1122-drain-just-after-a-start.md), [1123](bug-1123-dropped-policy-comes-back.md), [1130](bug-1130-answers-go-to-a-standby.md) |
-| open, with no fix in the product | [629](bug-629-missed-revocation.md), [720](bug-720-746-overlooked-revocation-parts-fleet.md), [855](bug-855-a-thousand-daemons-lose-a-site.md), [1079](bug-1079-firewall-as-json.md), [1124](bug-1124-sla-trusts-last-releases-restart.md), [1126](bug-1126-copies-overflow-a-lossy-policer.md), [1135](bug-1135-burst-passes-for-overload.md), [1136](bug-1136-stall-sends-anycast-to-a-drained-node.md), [1140](bug-1140-an-idle-mark-keeps-a-dead-exit.md), [1142](bug-1142-stall-changes-the-gateway.md), [1144](bug-1144-small-bursts-on-a-shallow-line.md) |
+| open, with no fix in the product | [629](bug-629-missed-revocation.md), [720](bug-720-746-overlooked-revocation-parts-fleet.md), [855](bug-855-a-thousand-daemons-lose-a-site.md), [1079](bug-1079-firewall-as-json.md), [1124](bug-1124-sla-trusts-last-releases-restart.md), [1126](bug-1126-copies-overflow-a-lossy-policer.md), [1135](bug-1135-burst-passes-for-overload.md), [1136](bug-1136-stall-sends-anycast-to-a-drained-node.md), [1140](bug-1140-an-idle-mark-keeps-a-dead-exit.md), [1142](bug-1142-stall-changes-the-gateway.md), [1144](bug-1144-small-bursts-on-a-shallow-line.md), [1145](bug-1145-stays-on-a-dark-standby.md), [1146](bug-1146-dark-flow-evicts-a-protected-one.md) |
 
 Most bugs from 280 to 845 are in the entry of the design that dealt with them. These are not closed:
 
