@@ -15,3 +15,5 @@
 **Cost.** Such a path still opens later than in 0.4.0: after about six of the service's queries. A sparse service that alone is partly lost can be led back by chance.
 
 **Test.** `a_service_that_has_become_sparse_keeps_only_a_path_closed_that_still_drops_it`.
+
+**Left.** A further tester, a Claude model, let a path drop 70% of one port. In two runs of three a lucky query reopened it, and the service then lost much of its traffic, as in 0.4.0. This has no test.

@@ -47,3 +47,8 @@ The search's figures are in the manual. Repair fails on seeds 15102939, 15109128
 | Gbit lost in all | 50.9 | 50.5 |
 | `shared-fate`: networks that break a verdict | 0 | 0 |
 | Gbit lost in all | 31.3 | 31.3 |
+
+## e865ad91: the check of all promises
+
+`scripts/check-promises` ran on seeds 510 to 512, on ten cores each. All three runs were valid. Seed 511 held all 24 checks. The others held 23, as a game on a full tunnel missed its limit, which was not traced.
+Three earlier runs of d0a2f3c9 missed it too. They were invalid, as simulations beside them left the daemons short of processor time.
