@@ -125,6 +125,7 @@ pub struct TunnelEntry {
     /// With `guessed`: what is known to pass from `a` to `b`, and back. It is nothing for a direction that was measured.
     pub seen_mbit: Option<[Option<f64>; 2]>,
     pub buffer_ms: Option<f64>,
+    pub bucket_ms: Option<f64>,
     pub jitter_ms: Option<f64>,
     pub loss: Option<f64>,
     pub data_loss: Option<f64>,
@@ -241,6 +242,7 @@ pub struct EventEntry {
     pub rate_mbit: Option<f64>,
     pub rate_back_mbit: Option<f64>,
     pub buffer_ms: Option<f64>,
+    pub bucket_ms: Option<f64>,
     pub jitter_ms: Option<f64>,
     pub loss: Option<f64>,
     pub data_loss: Option<f64>,

@@ -128,6 +128,8 @@ pub struct Params {
     pub swing_period: Nanos,
     /// The queue's depth, as time at `rate_bps`.
     pub buffer: Nanos,
+    /// A shaper's token bucket, as time at `rate_bps`. So much passes at once after a rest, and only then does the queue fill.
+    pub bucket: Nanos,
     pub jitter: Nanos,
     /// All the random loss, which includes that of `shared_bursts`.
     pub loss: f64,
@@ -144,7 +146,7 @@ pub struct Params {
     pub cross_flows: u16,
     /// Whether a token bucket of `buffer` stands in place of the queue.
     pub policed: bool,
-    /// The queue that this direction shares. All who do agree on its rates, `buffer` and `policed`.
+    /// The queue that this direction shares. All who do agree on its rates, `buffer`, `bucket` and `policed`.
     pub uplink: Option<UplinkIx>,
 }
 
@@ -160,6 +162,7 @@ impl Params {
             loss_burst: 0,
             cross_flows: 0,
             buffer: 100 * MILLISECOND,
+            bucket: 0,
             jitter: 0,
             loss: 0.0,
             shared_bursts: None,
@@ -205,9 +208,10 @@ impl Params {
         bytes as f64 * 8e9 / self.rate_bps
     }
 
-    /// The mean time that a packet of `bytes` takes to cross with an empty queue. A policer adds none.
+    /// The mean time that a packet of `bytes` takes to cross with an empty queue. What has tokens takes no time to send.
     pub fn empty_delay(&self, bytes: usize) -> Nanos {
-        self.delay + self.jitter / 2 + if self.policed { 0 } else { self.sending_ns(bytes) as Nanos }
+        let sending = (self.sending_ns(bytes) as Nanos).saturating_sub(self.bucket);
+        self.delay + self.jitter / 2 + if self.policed { 0 } else { sending }
     }
 }
 

@@ -245,10 +245,14 @@ impl Pipe {
         self.fluid_spared_now() / if self.overflows(now) { self.queue_load() } else { 1.0 }
     }
 
-    /// The fluid's rate out over its rate in. Unlike a policer, a queue holds it to the rate while it still fills.
+    /// The fluid's rate out over its rate in. A queue holds it to the rate while it still fills, but a bucket does not.
     pub fn fluid_onward(&self, now: Nanos) -> f64 {
-        let is_held = !self.params.policed || self.overflows(now);
-        self.fluid_spared_now() / if is_held { self.queue_load().max(1.0) } else { 1.0 }
+        self.fluid_spared_now() / if self.has_tokens(now) { 1.0 } else { self.queue_load().max(1.0) }
+    }
+
+    /// Whether a shaper's or a policer's bucket still lets everything pass at once.
+    pub fn has_tokens(&self, now: Nanos) -> bool {
+        self.read_queue(|queue| queue.has_tokens(now))
     }
 
     /// The share of the fluid that is lost neither to a cut nor at random, on average.

@@ -1,7 +1,8 @@
-//! The bottleneck in front of one or more directions: a tail-drop FIFO queue, or a policer.
+//! The bottleneck in front of one or more directions: a tail-drop FIFO queue, a shaper or a policer.
 //!
-//! Both are held as one number, the backlog: the time that the bottleneck needs to work off what it has let in. In
+//! Each is held as one number, the backlog: the time that the bottleneck needs to work off what it has let in. In
 //! a queue that is also how long a packet waits. In a policer it is the tokens that are missing, and nothing waits.
+//! A shaper has both: the backlog first empties its bucket, and only what lies beyond that waits.
 //! So a packet's fate is known when it is offered, and no packet is stored.
 //!
 //! Besides packets it takes a fluid: a steady rate that stands for many small packets. The backlog is then linear
@@ -23,7 +24,7 @@ const CROSS_BITS: f64 = 8.0 * 1200.0;
 const MOST_CROSS_PPS: f64 = 100_000.0;
 /// Of a longer gap between two packets, only this last part is played packet by packet.
 const CROSS_PLAYED: Nanos = 100 * MILLISECOND;
-/// The port behind a policer is this fast, and ten times the policer's rate at the least.
+/// The port behind a bucket is this fast, and ten times the bucket's rate at the least.
 const LINE_BPS: f64 = 10e9;
 
 /// How cross traffic is modelled.
@@ -60,7 +61,9 @@ pub(crate) struct Queue {
     /// Where the rate lies between its least, at 0, and its most, at 1, and when that is next drawn.
     swung: f64,
     next_swing: Nanos,
+    /// The backlog at which packets are dropped, and the part of it that tokens cover. A policer's tokens cover all.
     buffer_ns: f64,
+    bucket_ns: f64,
     policed: bool,
     inflow: Inflow,
     /// The fluid and the cross traffic, as a share of the rate.
@@ -83,7 +86,10 @@ impl Queue {
         self.advance(now, self.load);
         let rate_bps = params.rate_bps * (1.0 + self.swung * (params.rate_swing - 1.0));
         let kept = if self.policed == params.policed { self.rate_bps / rate_bps } else { 0.0 };
-        (self.rate_bps, self.buffer_ns, self.policed) = (rate_bps, params.buffer as f64, params.policed);
+        let (bucket, waiting) =
+            if params.policed { (params.buffer, 0) } else { (params.bucket, params.buffer) };
+        (self.rate_bps, self.policed) = (rate_bps, params.policed);
+        (self.bucket_ns, self.buffer_ns) = (bucket as f64, (bucket + waiting) as f64);
         self.least_sending_ns = 1e9 / params.max_pps;
         self.backlog_ns = (self.backlog_ns * kept).min(self.buffer_ns);
         self.drawn_until = 0;
@@ -130,10 +136,15 @@ impl Queue {
         if !admitted {
             return None;
         }
-        let (wait_ns, spacing_ns) = if self.policed {
-            (0.0, 8e9 * bytes as f64 / LINE_BPS.max(10.0 * self.rate_bps))
+        let wait_ns = if self.policed {
+            0.0
         } else {
-            (self.random_wait(rng) + self.backlog_ns + sending_ns, if overflowing { sending_ns } else { 0.0 })
+            (self.random_wait(rng) + self.backlog_ns + sending_ns - self.bucket_ns).max(0.0)
+        };
+        let spacing_ns = match () {
+            () if wait_ns == 0.0 => 8e9 * bytes as f64 / LINE_BPS.max(10.0 * self.rate_bps),
+            () if overflowing => sending_ns,
+            () => 0.0,
         };
         self.backlog_ns += sending_ns;
         Some(Passage { leaves: self.updated + wait_ns as Nanos, spacing: spacing_ns as Nanos })
@@ -155,7 +166,15 @@ impl Queue {
     /// The mean wait of a packet that is offered at `now`.
     pub fn wait(&self, now: Nanos) -> Nanos {
         let backlog_ns = self.project(now, self.load).0;
-        if self.policed { 0 } else { (backlog_ns + self.mean_random_wait(backlog_ns)) as Nanos }
+        if self.policed {
+            0
+        } else {
+            (backlog_ns + self.mean_random_wait(backlog_ns) - self.bucket_ns) as Nanos
+        }
+    }
+
+    pub fn has_tokens(&self, now: Nanos) -> bool {
+        self.bucket_ns > 0.0 && self.project(now, self.load).0 < self.bucket_ns
     }
 
     /// Whether the backlog is still changing with time alone, or the fluid overflows.

@@ -107,6 +107,36 @@ fn a_policer_treats_packets_as_a_bucket_of_tokens_does_and_holds_none_back() {
 }
 
 #[test]
+fn a_shaper_treats_packets_as_a_queue_in_front_of_a_bucket_of_tokens_does() {
+    let (mut pipe, mut rng) = (Pipe::new(Params { bucket: 8 * MS, ..PLAIN }), rng());
+    // The time in microseconds at which the last packet left, and the tokens that remained then.
+    let (mut left, mut tokens) = (0, 8_000);
+    let (mut now, mut fates) = (0, [0; 3]);
+    for _ in 0..100_000 {
+        now += rng.random_range(2..1500);
+        let bytes: u64 = rng.random_range(40..1500);
+        let turn = now.max(left);
+        let then = (tokens + turn - left).min(8_000);
+        let passes = turn - now <= PLAIN.buffer / 1000;
+        if passes {
+            (left, tokens) = (turn + bytes.saturating_sub(then), then.saturating_sub(bytes));
+        }
+        fates[usize::from(passes) + usize::from(passes && left == now)] += 1;
+        let arrives = pipe.offer(now * 1000, bytes as usize, &mut rng);
+        assert_eq!(arrives, passes.then_some(left * 1000 + PLAIN.delay));
+    }
+    assert!(fates.iter().all(|&count| count > 1000), "dropped, queued and passed at once: {fates:?}");
+}
+
+#[test]
+fn fluid_empties_a_shaper_s_bucket_before_it_fills_the_queue() {
+    let mut pipe = Pipe::new(Params { bucket: 50 * MS, ..PLAIN });
+    pipe.set_fluid(0, 16e6, 16e6 / FLUID_BITS);
+    let at = |ms| (pipe.queue_delay(ms * MS) / MS, pipe.fluid_onward(ms * MS), pipe.fluid_passing(ms * MS));
+    assert_eq!([49, 55, 71].map(at), [(0, 1.0, 1.0), (5, 0.5, 1.0), (20, 0.5, 0.5)]);
+}
+
+#[test]
 fn a_burst_passes_a_policer_at_line_rate_until_the_bucket_is_empty() {
     let (mut pipe, mut rng) = (Pipe::new(Params { policed: true, ..PLAIN }), rng());
     let arrivals: Vec<_> = (0..30).filter_map(|_| pipe.offer(0, 1250, &mut rng)).collect();

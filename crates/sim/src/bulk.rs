@@ -74,8 +74,8 @@ impl Bottlenecks {
         let pipe = fleet.wire(dir).pipe();
         let bulk = &self.queues[&scenario.queue(dir, pipe.params())];
         let own = pipe.load_of(bulk.total_bps, bulk.total_bps / (8 * BULK_BYTES) as f64);
-        // A queue that fills holds TCP back by its delay. A policer shows nothing until its tokens are spent.
-        let felt_load = if pipe.params().policed { pipe.queue_load().max(1.0) } else { 1.0 };
+        // A queue that fills holds TCP back by its delay. A bucket shows nothing until its tokens are spent.
+        let felt_load = if pipe.has_tokens(now) { pipe.queue_load().max(1.0) } else { 1.0 };
         bulk.fair_bps(own, pipe.queue_load(), if pipe.overflows(now) { FULL } else { FILLING * felt_load })
     }
 }

@@ -270,6 +270,7 @@ fn refuse_foreign_fields(event: &EventEntry) -> Checked<()> {
         ("rate_mbit", event.rate_mbit.is_some(), set),
         ("rate_back_mbit", event.rate_back_mbit.is_some(), set),
         ("buffer_ms", event.buffer_ms.is_some(), set),
+        ("bucket_ms", event.bucket_ms.is_some(), set),
         ("jitter_ms", event.jitter_ms.is_some(), set),
         ("loss", event.loss.is_some(), set),
         ("data_loss", event.data_loss.is_some(), set),

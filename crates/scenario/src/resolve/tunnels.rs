@@ -16,11 +16,11 @@ const CROSS_FLOWS: RangeInclusive<f64> = 0.0..=1000.0;
 const UPLINK_FIELDS: [&str; 2] = ["uplink", "uplink_back"];
 
 /// What the directions of an uplink must agree on: the bits of its rates, its times, and the policer.
-type Shape = ([u64; 3], [Nanos; 2], bool);
+type Shape = ([u64; 3], [Nanos; 3], bool);
 
 fn shape(params: &Params) -> Shape {
     let rates = [params.rate_bps, params.max_pps, params.rate_swing];
-    (rates.map(f64::to_bits), [params.buffer, params.swing_period], params.policed)
+    (rates.map(f64::to_bits), [params.buffer, params.bucket, params.swing_period], params.policed)
 }
 
 #[derive(Default)]
@@ -65,6 +65,7 @@ impl Tunnels {
             rate_mbit: Some(tunnel.rate_mbit),
             rate_back_mbit: tunnel.rate_back_mbit,
             buffer_ms: tunnel.buffer_ms,
+            bucket_ms: tunnel.bucket_ms,
             jitter_ms: tunnel.jitter_ms,
             loss: tunnel.loss.or(Some(0.0)),
             data_loss: tunnel.data_loss,
@@ -90,6 +91,7 @@ impl Tunnels {
         let delay = time("delay_ms", change.delay_ms)?;
         let delay_back = time("delay_back_ms", change.delay_back_ms)?;
         let buffer = time("buffer_ms", change.buffer_ms)?;
+        let bucket = time("bucket_ms", change.bucket_ms)?;
         let jitter = time("jitter_ms", change.jitter_ms)?;
         let rate_mbit = checked("rate_mbit", change.rate_mbit, TUNNEL_MBIT)?;
         let rate_back = checked("rate_back_mbit", change.rate_back_mbit, TUNNEL_MBIT)?;
@@ -127,6 +129,7 @@ impl Tunnels {
                 loss_burst: loss_burst.unwrap_or(old.loss_burst),
                 cross_flows: change.cross_flows.filter(|_| !back).unwrap_or(old.cross_flows),
                 buffer: buffer.unwrap_or(old.buffer),
+                bucket: bucket.unwrap_or(old.bucket),
                 jitter: jitter.unwrap_or(old.jitter),
                 loss: loss
                     .map_or(old.loss, |own| own + (1.0 - own) * old.shared_bursts.map_or(0.0, |it| it.loss)),
@@ -156,8 +159,8 @@ impl Tunnels {
             let mut extremes = members.first().into_iter().chain(members.last());
             if let Some((_, other)) = extremes.find(|member| member.0 != shape(params)) {
                 let problem = format!(
-                    "is shared with tunnels[{}], whose `rate_mbit`, `max_pps`, `rate_swing`, `swing_ms`, `buffer_ms` \
-                     or `policed` differs; give both the same, and change both at the same `at_s`",
+                    "is shared with tunnels[{}], whose `rate_mbit`, `max_pps`, `rate_swing`, `swing_ms`, `buffer_ms`, \
+                     `bucket_ms` or `policed` differs; give both the same, and change both at the same `at_s`",
                     other / 2
                 );
                 return Err(Error::new(field, problem));
