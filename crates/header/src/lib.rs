@@ -1,0 +1,25 @@
+//! The layout of the header in front of every data packet. `docs/wire/data-format.md` has it as a table.
+//!
+//! The header is enough for a relay, which never reads the payload. It starts with a [`Fixed`] part. Then come *slots*
+//! of two bytes, one for each relay. A slot tells its relay which link to take, and the relay overwrites it with the
+//! node that the packet came from. So the used slots are the trail, and relaying changes no length.
+//!
+//! The kernel's relay compiles this crate too, so it has no dependencies, allocates nothing and never panics.
+
+#![no_std]
+
+pub mod ecn;
+mod fixed;
+
+pub use fixed::{Fields, Fixed, Flow, FlowKind, Rule};
+
+/// The size of a slot, and of a tenant's number.
+pub const WORD: usize = 2;
+/// A slot that names no link. Its relay takes its own next hop.
+pub const EMPTY_SLOT: u16 = 0xffff;
+/// The most slots that can lie ahead of a packet.
+pub const MOST_AHEAD: usize = 62;
+/// The path label of a packet that only tests a path.
+pub const TEST_LABEL: u8 = 31;
+/// The kind of option that comes first in the copy of a protected packet. It is the upper half of that option's first byte.
+pub const COPY_OPTION: u8 = 9;
