@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use neap_config::fleet::{self, Plan, Written};
 use neap_config::keys::{PrivateKey, keygen};
-use neap_config::policy::Policy;
+use neap_config::policy::{Format, Policy};
 use neap_config::{Config, Settings};
 
 struct Desk(tempfile::TempDir);
@@ -95,7 +95,7 @@ fn no_byte_of_a_policy_can_be_changed_added_or_cut_off() {
         problem(&format!("{}\n{}", &text[..=at], &text[at + 1..]));
     }
     assert!(problem(&text[..text.len() / 2]).contains("cut off"));
-    assert!(problem(&text.replace("format 1", "format 2")).contains("later release"));
+    assert!(problem(&text.replace("format 2", "format 3")).contains("later release"));
     assert!(problem(&text.repeat(10_000)).contains("over 4 MiB"));
 }
 
@@ -208,12 +208,23 @@ fn a_revocation_closes_the_nodes_former_tunnels_and_no_others() {
 }
 
 #[test]
-fn no_policy_has_classes_that_the_last_release_cannot_read() {
-    let classes = "[[class]]\nname = 'udp'\nmatch = { protocol = 'udp' }\n\
-                   [[class]]\nname = 'vxlan'\nmatch = { protocol = 'udp', ports = 4789 }\n";
-    let inventory = chain(1) + classes;
-    assert!(Desk::new().write(&inventory).err().unwrap().contains("0.4.0"));
-    Desk::new().write(&inventory.replace("[policy]\nkey = 'a'\n", "")).unwrap();
+fn a_new_fleet_gets_the_second_format_and_any_other_keeps_its_own_until_it_asks() {
+    let asking = |format: u8| chain(2).replace("[policy]", &format!("[policy]\nformat = {format}"));
+    let desk = Desk::new();
+    for (inventory, format) in
+        [(chain(2), Format::Directory), (asking(1), Format::First), (asking(2), Format::Directory)]
+    {
+        assert_eq!(desk.policy(&inventory).format, format);
+        assert_eq!(desk.policy(&chain(3)).format, format);
+        fs::remove_file(desk.path("fleet.toml.ids")).unwrap();
+        assert_eq!(desk.policy(&chain(3)).format, format);
+        fs::remove_dir_all(desk.path("out")).unwrap();
+        assert_eq!(desk.policy(&chain(3)).format, format);
+    }
+    assert!(desk.write(&asking(3)).err().unwrap().contains("later release"));
+    let desk = Desk::new();
+    desk.write(&chain(2).replace("[policy]\nkey = 'a'\n", "")).unwrap();
+    assert_eq!(desk.policy(&chain(2)).format, Format::First);
 }
 
 #[test]
@@ -234,13 +245,9 @@ fn the_policy_that_the_last_release_stored_verifies_and_stays_in_force() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a policy refuses a class for a wrapper's port")]
 fn a_policy_takes_a_class_for_vxlans_port_before_or_after_one_for_all_udp() {
     let udp = "[[class]]\nname = 'udp'\nmatch = { protocol = 'udp' }\n";
     let vxlan = "[[class]]\nname = 'vxlan'\nmatch = { protocol = 'udp', ports = 4789 }\n";
     Desk::new().write(&(chain(1) + vxlan + udp)).unwrap();
-    assert!(
-        Desk::new().write(&(chain(1) + udp + vxlan)).is_ok(),
-        "known issue: a policy refuses a class for a wrapper's port"
-    );
+    assert_eq!(Desk::new().policy(&(chain(1) + udp + vxlan)).classes.len(), 2);
 }

@@ -40,10 +40,7 @@ mod tenant;
 mod traffic;
 mod view;
 
-pub use class::{
-    Class, ClassId, ClassTotal, Classes, Contradiction, LARGEST_VNI, Match, first_hidden,
-    first_hidden_but_for_wrappers,
-};
+pub use class::{Class, ClassId, ClassTotal, Classes, Contradiction, LARGEST_VNI, Match, first_hidden};
 pub use directory::{
     AWAIT, Change, Conflict, ConflictKind, Directory, Guards, Holding, Owner, RESTARTING, Recollection,
 };

@@ -7,7 +7,7 @@ use std::fmt;
 
 use neap_api::text::Plain;
 use neap_core::Priority;
-use neap_packet::{Class, Contradiction, Match, Tenant, first_hidden, first_hidden_but_for_wrappers};
+use neap_packet::{Class, Contradiction, Match, Tenant, first_hidden};
 use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
 use serde::de::{MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -97,21 +97,6 @@ impl Source<'_> {
             );
         }
         Ok(classes)
-    }
-
-    /// A node that cannot read a policy would do without its revocations too.
-    pub(crate) fn check_fit_for_policy(
-        &self,
-        raw: &[Spanned<RawClass>],
-        classes: &[Class],
-    ) -> Result<(), Error> {
-        let Some(hidden) = first_hidden_but_for_wrappers(classes) else { return Ok(()) };
-        let message = format!(
-            "class `{}` gets only what is inside VXLAN or Geneve, so version 0.4.0 would refuse the whole policy; \
-             match by `vni` instead, or move the class up",
-            Plain(&classes[hidden].name)
-        );
-        Err(self.error(Some(raw[hidden].span().start), message))
     }
 
     fn unhidden(&self, raw: &[Spanned<RawClass>], classes: Vec<Class>) -> Result<Vec<Class>, Error> {

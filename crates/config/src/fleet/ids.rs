@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::doors::Doors;
 use super::signing::PastSigner;
-use crate::policy::Policy;
+use crate::policy::{Format, Policy};
 use crate::source::{Error, Source, read};
 
 const FORMAT: u32 = 1;
@@ -24,6 +24,9 @@ pub struct Ids {
     /// The ids of configurations that this file did not account for, as after it was lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     strays: BTreeSet<u16>,
+    /// The format of the fleet's last policy, unless that was the first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub policy_format: Option<Format>,
     /// The keys that have signed the fleet's policies, the oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signers: Vec<PastSigner>,
@@ -42,6 +45,7 @@ impl Default for Ids {
             ids: BTreeMap::new(),
             former: BTreeMap::new(),
             strays: BTreeSet::new(),
+            policy_format: None,
             signers: Vec::new(),
             doors: BTreeMap::new(),
             seen: BTreeMap::new(),
@@ -79,6 +83,11 @@ impl Ids {
     pub fn to_text(&self) -> String {
         let body = toml::to_string(self).expect("names and numbers are valid TOML");
         format!("# The ids that `neap fleet` has given out. Keep this file with the inventory.\n{body}")
+    }
+
+    /// Whether nothing shows that any node has been given a file.
+    pub fn is_of_a_new_fleet(&self) -> bool {
+        self.ids.is_empty() && self.seen.is_empty()
     }
 
     /// Whether others have been given their ids before this node.

@@ -183,12 +183,8 @@ impl Source<'_> {
         }
         let Classes { class, tenant } = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
         let tenants = self.tenants(&tenant)?;
-        let classes = self.classes(&class, Some(&tenants))?;
-        if inventory.policy.is_some() {
-            self.check_fit_for_policy(&class, &classes)?;
-        }
-        let signing =
-            inventory.policy.as_ref().map(|it| self.signing(it, &mut ids.signers, last)).transpose()?;
+        self.classes(&class, Some(&tenants))?;
+        let signing = inventory.policy.as_ref().map(|it| self.signing(it, ids, last)).transpose()?;
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
         let mut members = self.members(&inventory, ids)?;
         self.connect(&inventory, &mut members)?;

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
-use crate::policy::{Endorsement, Policy, Signer, SigningKey, seal};
+use super::ids::Ids;
+use crate::policy::{Endorsement, Format, Policy, Signer, SigningKey, seal};
 use crate::source::{Error, Source, Text};
 
 #[derive(Deserialize)]
@@ -15,6 +16,7 @@ pub struct RawPolicy {
     #[serde(default)]
     spare_keys: Vec<Signer>,
     version: Option<Spanned<i64>>,
+    format: Option<Format>,
     #[serde(default)]
     pub revoked_ids: Vec<Spanned<i64>>,
     #[serde(default)]
@@ -38,6 +40,7 @@ pub struct PastSigner {
 
 /// All that it takes to sign the fleet's policies.
 pub struct Signing {
+    pub format: Format,
     key: SigningKey,
     /// The oldest comes first, and the present key last.
     history: Vec<PastSigner>,
@@ -67,13 +70,19 @@ fn add_retired(history: &mut Vec<PastSigner>, key: Signer) {
 }
 
 impl Source<'_> {
-    /// Adds the inventory's key to the `history`, if it is new. `policy` is the one that was written before.
+    /// Notes the format in the `ids`, and the inventory's key if it is new. `policy` is the one that was written before.
     pub(super) fn signing(
         &self,
         raw: &RawPolicy,
-        history: &mut Vec<PastSigner>,
+        ids: &mut Ids,
         policy: Option<&Policy>,
     ) -> Result<Signing, Error> {
+        // A fleet that exists may have nodes that cannot read the second format, so it has to ask for that.
+        let usual =
+            if ids.is_of_a_new_fleet() && !raw.follows_another() { Format::Directory } else { Format::First };
+        let format = raw.format.or(policy.map(|it| it.format)).or(ids.policy_format).unwrap_or(usual);
+        ids.policy_format = Some(format).filter(|&it| it != Format::First);
+        let history = &mut ids.signers;
         let load = |field, name: &Text| {
             self.check(field, name, |name| SigningKey::load(&self.file.with_file_name("").join(name.trim())))
         };
@@ -118,7 +127,7 @@ impl Source<'_> {
         })?;
         let spare = raw.spare_keys.iter().copied().filter(|&spare| history.iter().all(|it| it.key != spare));
         let trusted = std::iter::once(key.signer()).chain(spare).collect();
-        Ok(Signing { key, history: history.clone(), trusted, least_version })
+        Ok(Signing { format, key, history: history.clone(), trusted, least_version })
     }
 }
 
@@ -132,6 +141,11 @@ impl Signing {
         endorsements.reverse();
         let retired = self.history.iter().map(|it| it.key).filter(|&key| key != self.key.signer());
         let retired = toml::Value::from(Vec::from_iter(retired.map(String::from)));
-        seal(&format!("version = {version}\nretired_signers = {retired}\n{body}"), &endorsements, &self.key)
+        seal(
+            self.format,
+            &format!("version = {version}\nretired_signers = {retired}\n{body}"),
+            &endorsements,
+            &self.key,
+        )
     }
 }

@@ -11,7 +11,7 @@ use neap_packet::{Class, Origins, Tenant, is_default, numbered};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::envelope::{Endorsement, digest, pack, unpack, verify};
+use super::envelope::{Endorsement, Envelope, Format, digest, pack, unpack, verify};
 use super::signer::Signer;
 use crate::classes::RawClass;
 use crate::keys::PublicKey;
@@ -23,6 +23,7 @@ use crate::values::{network, node_name, routable, within};
 pub type Lifted = BTreeMap<String, u64>;
 
 pub struct Policy {
+    pub format: Format,
     /// It rises with every change, from 1.
     pub version: u64,
     /// The [`digest`] of the file.
@@ -117,8 +118,8 @@ impl Policy {
     /// `file` only names the text in errors. Whether its signer is to be trusted is for the caller to judge.
     pub fn parse(file: &Path, text: &str) -> Result<Self, Error> {
         let source = Source { file, text };
-        let (endorsements, signer) = verify(text).map_err(|problem| source.error(None, problem))?;
-        source.policy(toml::from_str(text).map_err(|error| source.syntax(&error))?, endorsements, signer)
+        let envelope = verify(text).map_err(|problem| source.error(None, problem))?;
+        source.policy(toml::from_str(text).map_err(|error| source.syntax(&error))?, envelope)
     }
 
     /// Reads what is [`Self::packed`]. The error is a sentence about the policy.
@@ -177,8 +178,7 @@ impl Source<'_> {
     fn policy(
         &self,
         raw: RawPolicy,
-        endorsements: Vec<Endorsement>,
-        signer: Signer,
+        Envelope { format, endorsements, signer }: Envelope,
     ) -> Result<Policy, Error> {
         let id = |field, text: &Text| {
             self.check(field, text, |it| within(1..=u16::MAX)(&it.parse().or(Err("is no id"))?).map(NodeId))
@@ -211,6 +211,7 @@ impl Source<'_> {
         let revoked = revoked_ids.keys().copied().collect();
         let tenants = self.tenants(&raw.tenant)?;
         Ok(Policy {
+            format,
             version: raw.version.get(),
             digest: digest(self.text.as_bytes()),
             signers: endorsements.iter().map(|it| it.by).chain([signer]).collect(),

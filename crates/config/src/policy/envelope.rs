@@ -10,11 +10,12 @@ use flate2::Compression;
 use flate2::read::DeflateDecoder;
 use flate2::write::DeflateEncoder;
 
+use serde::{Deserialize, Serialize};
+
 use super::signer::{Signer, SigningKey};
 use crate::source::MAX_FILE_MIB;
 
 const HEAD: &str = "# Neap policy, format ";
-const FORMAT: &str = "1";
 const ENDORSED: &str = "# endorsed ";
 const SIGNED: &str = "# signed ";
 /// Bounds the signatures that a stranger's file can make a node check.
@@ -22,6 +23,42 @@ const MOST_ENDORSEMENTS: usize = 64;
 const MAX_BYTES: usize = (MAX_FILE_MIB << 20) as usize;
 /// The largest that a policy is once it is compressed for travel. Text never grows by that.
 pub const MAX_PACKED: usize = MAX_BYTES;
+
+/// What a policy may say. A node refuses a key that it does not know, so that it never enforces only a part of a policy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "i64", into = "i64")]
+pub enum Format {
+    /// Only what release 0.4.1 can read.
+    First = 1,
+    Directory = 2,
+}
+
+impl TryFrom<i64> for Format {
+    type Error = String;
+
+    fn try_from(number: i64) -> Result<Self, String> {
+        match number {
+            1 => Ok(Self::First),
+            2 => Ok(Self::Directory),
+            3.. => Err(format!("format {number} needs a later release of neap")),
+            _ => Err("that is no format; use 1 or 2".into()),
+        }
+    }
+}
+
+impl From<Format> for i64 {
+    fn from(format: Format) -> Self {
+        format as Self
+    }
+}
+
+/// What the lines around a policy's text say.
+pub(super) struct Envelope {
+    pub format: Format,
+    /// The oldest comes first.
+    pub endorsements: Vec<Endorsement>,
+    pub signer: Signer,
+}
 
 /// A key's word that another key succeeds it.
 pub struct Endorsement {
@@ -47,9 +84,10 @@ pub fn digest(bytes: &[u8]) -> u64 {
 }
 
 /// The whole file for a body that ends in a newline. The oldest endorsement comes first.
-pub fn seal(body: &str, endorsements: &[Endorsement], key: &SigningKey) -> String {
+pub fn seal(format: Format, body: &str, endorsements: &[Endorsement], key: &SigningKey) -> String {
+    let format = i64::from(format);
     let mut text =
-        format!("{HEAD}{FORMAT}. Written and signed by `neap fleet`, so any edit makes it invalid.\n");
+        format!("{HEAD}{format}. Written and signed by `neap fleet`, so any edit makes it invalid.\n");
     for Endorsement { by, signature } in &endorsements[endorsements.len().saturating_sub(MOST_ENDORSEMENTS)..]
     {
         let _ = writeln!(text, "{ENDORSED}{by} {signature}");
@@ -59,18 +97,14 @@ pub fn seal(body: &str, endorsements: &[Endorsement], key: &SigningKey) -> Strin
     text + &format!("{SIGNED}{} {signature}\n", key.signer())
 }
 
-/// Checks every signature. Gives the endorsements, the oldest first, and the signer.
-pub(super) fn verify(text: &str) -> Result<(Vec<Endorsement>, Signer), String> {
+/// Checks every signature.
+pub(super) fn verify(text: &str) -> Result<Envelope, String> {
     if text.len() > MAX_BYTES {
         return Err(too_large());
     }
-    match text.strip_prefix(HEAD).and_then(|rest| rest.split_once('.')) {
-        Some((FORMAT, _)) => {}
-        Some((later, _)) if later.parse::<u16>().is_ok() => {
-            return Err(format!("format {later} needs a later release of neap"));
-        }
-        _ => return Err("it is no policy; use the `fleet.policy` that `neap fleet` writes".into()),
-    }
+    let number = text.strip_prefix(HEAD).and_then(|rest| rest.split_once('.')?.0.parse::<i64>().ok());
+    let format =
+        Format::try_from(number.ok_or("it is no policy; use the `fleet.policy` that `neap fleet` writes")?)?;
     let (signed, last) = text.split_at(text.trim_end().rfind('\n').map_or(0, |end| end + 1));
     let (signer, signature) = last
         .strip_suffix('\n')
@@ -87,10 +121,14 @@ pub(super) fn verify(text: &str) -> Result<(Vec<Endorsement>, Signer), String> {
     let keys: Vec<_> = endorsements.iter().map(|it| it.0).chain([signer]).collect();
     let mut links = endorsements.iter().zip(&keys[1..]);
     match links.all(|((by, signature), &next)| by.has_signed(&succession(next), signature)) {
-        true => Ok((
-            endorsements.iter().map(|&(by, it)| Endorsement { by, signature: it.into() }).collect(),
+        true => Ok(Envelope {
+            format,
+            endorsements: endorsements
+                .iter()
+                .map(|&(by, it)| Endorsement { by, signature: it.into() })
+                .collect(),
             signer,
-        )),
+        }),
         false => Err("a key that it names did not endorse the next one".into()),
     }
 }

@@ -12,6 +12,6 @@ mod succession;
 pub(crate) use self::contents::Lifted;
 pub use self::contents::{Member, Policy};
 pub(crate) use self::envelope::{Endorsement, seal};
-pub use self::envelope::{MAX_PACKED, digest};
+pub use self::envelope::{Format, MAX_PACKED, digest};
 pub use self::lifted::OVERLOOKS;
 pub use self::signer::{Signer, SigningKey};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::index::Index;
-use super::rule::{Class, FIELDS, PROTOCOL, Rule, WRAPPER};
+use super::rule::{Class, FIELDS, Rule};
 use crate::ip::mix;
 
 /// The most rules that are looked at for one class. The question is hard in general, so beyond this a class passes.
@@ -13,39 +13,29 @@ const SAMPLES: u64 = 16;
 
 /// Gives the position of the first such class, and those of earlier classes that together hide it.
 pub fn first_hidden(classes: &[Class]) -> Option<(usize, BTreeSet<usize>)> {
-    first_hidden_among(classes, |_| true)
-}
-
-/// The same as version 0.4.0 finds it, which does not count what a class takes by the port of a wrapper.
-pub fn first_hidden_but_for_wrappers(classes: &[Class]) -> Option<usize> {
-    first_hidden_among(classes, |packets| !packets[PROTOCOL].contains(WRAPPER)).map(|it| it.0)
-}
-
-fn first_hidden_among(classes: &[Class], counts: fn(&Rule) -> bool) -> Option<(usize, BTreeSet<usize>)> {
     let rules = classes
         .iter()
         .enumerate()
         .flat_map(|(at, class)| class.matches.iter().map(move |it| (at, it.rule())));
     let rules: Vec<_> = rules.collect();
-    doubtful(classes, &rules, counts).into_iter().find_map(|position| {
+    doubtful(classes, &rules).into_iter().find_map(|position| {
         let earlier = &rules[..rules.partition_point(|it| it.0 < position)];
         let mut search = Search { effort: EFFORT, hiding: BTreeSet::new() };
         let is_covered = |packets: Rule| {
             let overlaps = |it: &&(usize, Rule)| packets.iter().zip(&it.1).all(|(a, b)| a.overlaps(b));
             search.covers(&earlier.iter().filter(overlaps).collect::<Vec<_>>(), &packets, 0)
         };
-        let is_hidden =
-            classes[position].matches.iter().flat_map(|it| it.packets()).filter(counts).all(is_covered);
+        let is_hidden = classes[position].matches.iter().flat_map(|it| it.packets()).all(is_covered);
         is_hidden.then_some((position, search.hiding))
     })
 }
 
 /// The positions of the classes that get none of a few of their packets. Only those need the search, whose time grows
 /// with the square of the rules.
-fn doubtful(classes: &[Class], rules: &[(usize, Rule)], counts: fn(&Rule) -> bool) -> Vec<usize> {
+fn doubtful(classes: &[Class], rules: &[(usize, Rule)]) -> Vec<usize> {
     let index = Index::new(&Vec::from_iter(rules.iter().map(|it| it.1.clone())));
     let wins = |&position: &usize| {
-        classes[position].matches.iter().flat_map(|it| it.packets()).filter(counts).any(|packets| {
+        classes[position].matches.iter().flat_map(|it| it.packets()).any(|packets| {
             let winner = |number| index.first_holding(sample(&packets, number)).map(|it| rules[it].0);
             (0..SAMPLES).any(|number| winner(number) == Some(position))
         })
@@ -117,7 +107,7 @@ mod tests {
         };
         let classes = Vec::from_iter((0..9_999).chain([7]).map(class));
         let rules = Vec::from_iter(classes.iter().map(|it| it.matches[0].rule()).enumerate());
-        assert_eq!(doubtful(&classes, &rules, |_| true), [9_999]);
+        assert_eq!(doubtful(&classes, &rules), [9_999]);
         assert_eq!(
             first_hidden(&classes[..8].iter().chain(&classes[9_999..]).cloned().collect::<Vec<_>>())
                 .unwrap()

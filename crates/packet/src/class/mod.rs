@@ -9,6 +9,6 @@ mod registry;
 mod rule;
 
 pub(crate) use self::classifier::Classifier;
-pub use self::hidden::{first_hidden, first_hidden_but_for_wrappers};
+pub use self::hidden::first_hidden;
 pub use self::registry::{ClassId, ClassTotal, Classes};
 pub use self::rule::{Class, Contradiction, LARGEST_VNI, Match};
