@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use crate::link::{Allowances, Link};
-use crate::routes::{Lane, Routes};
+use crate::vector::{Lane, Vector};
 use crate::wire::{Body, Era, MAX_HOPS, MAX_SEGMENT, Message, Notice, Probe, Purpose};
 use crate::{Ended, Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
 
@@ -64,7 +64,7 @@ pub(crate) struct Scratch {
 
 pub(crate) struct Node<'a> {
     pub now: Time,
-    pub routes: &'a mut Routes,
+    pub vector: &'a mut Vector,
     pub links: &'a mut [Option<Link>],
     pub scratch: &'a mut Scratch,
     pub meter: &'a dyn Meter,
@@ -87,7 +87,7 @@ pub(crate) fn typical_rate(flows: &[Flow]) -> Rate {
 
 impl Node<'_> {
     pub fn me(&self) -> NodeId {
-        self.routes.me()
+        self.vector.me()
     }
 
     pub fn link_ids(&self) -> impl Iterator<Item = LinkId> + use<> {
@@ -102,7 +102,7 @@ impl Node<'_> {
     /// their holds.
     pub fn window(&self, link: LinkId) -> Span {
         let policed = self.usage(link).is_some_and(|usage| usage.policed);
-        self.routes.link_window(self.now, link).max(if policed { POLICER_WINDOW } else { Span::ZERO })
+        self.vector.link_window(self.now, link).max(if policed { POLICER_WINDOW } else { Span::ZERO })
     }
 
     fn age_readings(&mut self) {
@@ -177,7 +177,7 @@ impl Node<'_> {
 
     /// Our flows to `dest`, the heaviest first, each with the path that its next packet will take.
     pub fn flows(&mut self, dest: NodeId) -> Vec<Flow> {
-        let (all, detours) = (self.all_flows(), self.routes.table.detours(dest));
+        let (all, detours) = (self.all_flows(), self.vector.table.detours(dest));
         let path = |flow: &Flow| detours.map_or(PathId::VECTOR, |it| it.path_of(flow.id, Some(flow.path)).0);
         let own =
             all[all.partition_point(|flow| flow.dest < dest)..].iter().take_while(|flow| flow.dest == dest);
@@ -197,7 +197,7 @@ impl Node<'_> {
             let Some(Some(Link { epoch: Some(epoch), .. })) = self.links.get(link.index()) else {
                 return false;
             };
-            let bytes = self.routes.backlog(link, lane);
+            let bytes = self.vector.backlog(link, lane);
             bytes > SMALL_BACKLOG && epoch.sender.time_for(self.now, epoch.delay.rtt(), bytes) > CROWDED
         })
     }
@@ -205,9 +205,9 @@ impl Node<'_> {
     pub fn send_probe(&mut self, link: LinkId, probe: Probe) {
         match probe.purpose {
             Purpose::Refresh if probe.back.len() < LEISURELY_HOPS => {
-                self.routes.post_with_hello(link, Message::Probe(probe.into()))
+                self.vector.post_with_hello(link, Message::Probe(probe.into()))
             }
-            _ => self.routes.post(self.now, link, Message::Probe(probe.into())),
+            _ => self.vector.post(self.now, link, Message::Probe(probe.into())),
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::admission::FILL;
 use crate::link::{Link, uplink_usage};
+use crate::owner::FILL;
 use crate::wire::{FlowGroup, MAX_HOPS, NodeFacts, Parallel, TunnelFacts, TunnelReading, TunnelState};
 use crate::{Flow, LinkId, NodeId, Span, Time, Usage};
 

@@ -22,7 +22,7 @@ pub use self::errands::{ErrandId, MAX_REPLY, MAX_REQUEST};
 pub use self::round::Answers;
 use self::round::Round;
 use crate::link::Link;
-use crate::routes::{MessageQueue, Routes};
+use crate::vector::{MessageQueue, Vector};
 use crate::wire::{Census, CensusBody, MAX_HOPS, Message, NodeFacts, TunnelFacts, Versions};
 use crate::{LinkId, NodeId, Span, Time};
 
@@ -87,29 +87,29 @@ impl CensusAgent {
         }
     }
 
-    fn forward(&mut self, routes: &mut Routes, message: Census) {
-        let table = &routes.table;
+    fn forward(&mut self, vector: &mut Vector, message: Census) {
+        let table = &vector.table;
         let Some(link) = table.next_hop(message.to).filter(|&link| table.port(link).is_some()) else {
             return;
         };
         let mut queue = self.queues.remove(&link).unwrap_or_default();
-        let is_own_answer = message.from == routes.me() && matches!(message.body, CensusBody::Answer { .. });
+        let is_own_answer = message.from == vector.me() && matches!(message.body, CensusBody::Answer { .. });
         let extra = if is_own_answer { LARGEST_ANSWER } else { 0 };
-        routes.counters.overflows += u64::from(!queue.push_beyond(&Message::Census(message.into()), extra));
+        vector.counters.overflows += u64::from(!queue.push_beyond(&Message::Census(message.into()), extra));
         if !queue.is_empty() {
             self.queues.insert(link, queue);
         }
     }
 
-    fn send(&mut self, routes: &mut Routes, to: NodeId, ticket: u16, body: CensusBody) {
-        self.forward(routes, Census { from: routes.me(), to, hops_left: MAX_HOPS as u8, ticket, body });
+    fn send(&mut self, vector: &mut Vector, to: NodeId, ticket: u16, body: CensusBody) {
+        self.forward(vector, Census { from: vector.me(), to, hops_left: MAX_HOPS as u8, ticket, body });
     }
 
-    pub fn hear(&mut self, now: Time, routes: &mut Routes, message: Census) {
+    pub fn hear(&mut self, now: Time, vector: &mut Vector, message: Census) {
         let Census { from, to, hops_left, ticket, .. } = message;
-        if to != routes.me() {
-            if hops_left > 0 && routes.table.transit {
-                self.forward(routes, Census { hops_left: hops_left.min(MAX_HOPS as u8) - 1, ..message });
+        if to != vector.me() {
+            if hops_left > 0 && vector.table.transit {
+                self.forward(vector, Census { hops_left: hops_left.min(MAX_HOPS as u8) - 1, ..message });
             }
             return;
         }
@@ -117,7 +117,7 @@ impl CensusAgent {
             CensusBody::Question { flows } if self.questions.len() < MOST_QUESTIONS => {
                 self.questions.push(Question { asker: from, ticket, flows });
             }
-            CensusBody::Question { .. } => routes.counters.overflows += 1,
+            CensusBody::Question { .. } => vector.counters.overflows += 1,
             CensusBody::Answer { part, last, facts } => {
                 if let Some(round) = self.round.as_mut().filter(|round| round.ticket == ticket) {
                     round.hear(now, from, (part, last), facts);
@@ -125,8 +125,8 @@ impl CensusAgent {
             }
             CensusBody::Request(request) => {
                 let taken = self.errands.hear_request(now, ErrandId { node: from, ticket }, request);
-                routes.counters.overflows += u64::from(!taken);
-                self.send_errands(routes);
+                vector.counters.overflows += u64::from(!taken);
+                self.send_errands(vector);
             }
             CensusBody::Reply { part, last, bytes } => {
                 self.errands.hear_part(ErrandId { node: from, ticket }, part, last, &bytes);
@@ -135,42 +135,42 @@ impl CensusAgent {
     }
 
     /// Queues the errands' messages on their links. Returns whether there were any.
-    pub fn send_errands(&mut self, routes: &mut Routes) -> bool {
-        self.errands.take_messages(routes.me()).map(|message| self.forward(routes, message)).count() > 0
+    pub fn send_errands(&mut self, vector: &mut Vector) -> bool {
+        self.errands.take_messages(vector.me()).map(|message| self.forward(vector, message)).count() > 0
     }
 
     /// The next question to answer. If the allowance is used up, all waiting questions are dropped instead.
-    pub fn next_question(&mut self, now: Time, routes: &mut Routes) -> Option<Question> {
+    pub fn next_question(&mut self, now: Time, vector: &mut Vector) -> Option<Question> {
         if self.paid > now + MOST_ALLOWANCE {
-            routes.counters.overflows += self.questions.drain(..).len() as u64;
+            vector.counters.overflows += self.questions.drain(..).len() as u64;
         }
         self.questions.pop()
     }
 
-    pub fn answer(&mut self, now: Time, routes: &mut Routes, question: Question, facts: &NodeFacts) {
+    pub fn answer(&mut self, now: Time, vector: &mut Vector, question: Question, facts: &NodeFacts) {
         let parts = answer::parts(facts);
         let count = parts.len();
         self.paid = self.paid.max(now) + ANSWER_COST + PART_COST * count as u64;
         for (part, facts) in (0..).zip(parts) {
             let body = CensusBody::Answer { part, last: usize::from(part) + 1 == count, facts };
-            self.send(routes, question.asker, question.ticket, body);
+            self.send(vector, question.asker, question.ticket, body);
         }
     }
 
     /// Starts a census, in place of any that is under way.
-    pub fn start(&mut self, now: Time, routes: &Routes, ticket: u16, flows: bool) {
+    pub fn start(&mut self, now: Time, vector: &Vector, ticket: u16, flows: bool) {
         let start = now.max(self.next_start);
-        self.round.insert(Round::new(start, ticket, flows)).enlist(now, routes);
+        self.round.insert(Round::new(start, ticket, flows)).enlist(now, vector);
         self.next_start = start + CENSUS_GAP;
     }
 
     /// Sends the questions that are due.
-    pub fn ask(&mut self, now: Time, routes: &mut Routes) {
+    pub fn ask(&mut self, now: Time, vector: &mut Vector) {
         while let Some(round) = &mut self.round
             && let Some(node) = round.next_to_ask(now)
         {
             let (ticket, flows) = (round.ticket, round.flows);
-            self.send(routes, node, ticket, CensusBody::Question { flows });
+            self.send(vector, node, ticket, CensusBody::Question { flows });
         }
     }
 
@@ -183,10 +183,10 @@ impl CensusAgent {
     }
 
     /// The answers, and whether flows were asked for, once the census is over.
-    pub fn finish(&mut self, now: Time, routes: &Routes) -> Option<(Answers, bool)> {
-        self.round.as_mut()?.give_up_unreachable(routes);
+    pub fn finish(&mut self, now: Time, vector: &Vector) -> Option<(Answers, bool)> {
+        self.round.as_mut()?.give_up_unreachable(vector);
         // A node that got its route meanwhile would otherwise pass for one that does not answer.
-        self.round.as_mut().filter(|round| round.is_over())?.enlist(now, routes);
+        self.round.as_mut().filter(|round| round.is_over())?.enlist(now, vector);
         self.round.take_if(|round| round.is_over()).map(|round| (round.answers, round.flows))
     }
 }

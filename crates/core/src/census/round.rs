@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::answer::{MOST_GROUPS, MOST_TUNNELS};
-use crate::routes::Routes;
+use crate::vector::Vector;
 use crate::wire::NodeFacts;
 use crate::{NodeId, Span, Time};
 
@@ -62,9 +62,9 @@ impl Round {
     }
 
     /// Adds the nodes that have a route and are new to this census. The furthest are asked first.
-    pub fn enlist(&mut self, now: Time, routes: &Routes) {
-        for (node, _) in routes.records().filter(|_| now < self.start + LONGEST) {
-            let metric = routes.metric(node);
+    pub fn enlist(&mut self, now: Time, vector: &Vector) {
+        for (node, _) in vector.records().filter(|_| now < self.start + LONGEST) {
+            let metric = vector.metric(node);
             if metric.is_finite() && self.enlisted.insert(node) {
                 let round_trip = Span(metric.plain().0.into()) * 2;
                 self.unasked.push((node, Awaited { round_trip, ..Awaited::default() }));
@@ -75,10 +75,10 @@ impl Round {
 
     /// Stops waiting for nodes that are on their last try and have lost their route. It stops at the first
     /// node that is still worth waiting for, since that one keeps the census going anyway.
-    pub fn give_up_unreachable(&mut self, routes: &Routes) {
+    pub fn give_up_unreachable(&mut self, vector: &Vector) {
         while let Some(first) = self.awaited.first_entry()
             && first.get().tries == TRIES
-            && !routes.metric(*first.key()).is_finite()
+            && !vector.metric(*first.key()).is_finite()
         {
             first.remove();
         }

@@ -22,16 +22,16 @@ impl Baselines {
     /// Notes the loads of the changes whose flows have been metered in full. Call it with every round of hellos.
     pub fn tick(&mut self, node: &mut Node<'_>) {
         let now = node.now;
-        while let Some(old) = self.loads.first_entry().filter(|it| now - it.key().0 > node.routes.law.hold) {
+        while let Some(old) = self.loads.first_entry().filter(|it| now - it.key().0 > node.vector.law.hold) {
             old.remove();
         }
         let since = std::mem::replace(&mut self.noted_until, Time(now.0.saturating_sub(METERED_WITHIN.0)));
-        if node.routes.last_switch <= since {
+        if node.vector.last_switch <= since {
             return;
         }
         for dest in node.all_flows().chunk_by(|a, b| a.dest == b.dest).map(|flows| flows[0].dest) {
             if let Some(at) =
-                node.routes.switched(now, dest).filter(|&at| since < at && at <= self.noted_until)
+                node.vector.switched(now, dest).filter(|&at| since < at && at <= self.noted_until)
             {
                 for flow in node.flows(dest).iter().filter(|flow| flow.began <= at) {
                     *self.loads.entry((at, dest, flow.path)).or_default() += flow.rate;
@@ -43,7 +43,7 @@ impl Baselines {
     /// Tells the route of the change that started its hold, if that was one of the next hop.
     pub fn hand_over(&self, node: &Node<'_>, route: &mut Route) {
         let dest = route.dest;
-        if let Some(at) = node.routes.switched(node.now, dest) {
+        if let Some(at) = node.vector.switched(node.now, dest) {
             let load = |path| self.loads.get(&(at, dest, path)).copied().unwrap_or(0.0);
             route.note_switch(at, at > self.noted_until, load);
         }

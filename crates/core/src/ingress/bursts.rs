@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use super::monitor::StreamLoss;
-use crate::admission::FILL;
 use crate::link::loss_penalty;
+use crate::owner::FILL;
 use crate::wire::Hop;
 use crate::{Bursts, Flow, FlowId, Metric, Rate, Span};
 

@@ -8,13 +8,13 @@ use super::context::{Context, URGENT};
 use crate::link::NEARLY_FAILED;
 use crate::map::{FRESH_MAP, Step, is_longer, length};
 use crate::node::Node;
-use crate::routes::spans_last_resort;
+use crate::vector::spans_last_resort;
 use crate::{Flow, Metric, NodeId};
 
 /// Whether these `flows`, which are all those of one route, are kept off holes that they would pass.
 pub(super) fn must_stay_away(node: &Node<'_>, cx: &mut Context, flows: &[Flow]) -> bool {
     let Some(first) = flows.first() else { return false };
-    node.now - cx.map.hole_found.min(node.routes.changed(first.dest)) < node.routes.law.hold
+    node.now - cx.map.hole_found.min(node.vector.changed(first.dest)) < node.vector.law.hold
         && (cx.map.graph(node, FRESH_MAP).holes.values().max())
             .is_some_and(|&widest| flows.iter().all(|flow| flow.largest <= widest))
 }
@@ -28,7 +28,7 @@ pub(super) fn is_worse_than_a_hole(path: &[Step]) -> bool {
 /// urgently slow, since a hold that began now would keep them on one for that much longer.
 pub(super) fn is_worth_waiting(node: &mut Node<'_>, cx: &mut Context, dest: NodeId) -> bool {
     let flows = node.flows(dest);
-    if node.routes.may_settle(node.now, dest) || !must_stay_away(node, cx, &flows) {
+    if node.vector.may_settle(node.now, dest) || !must_stay_away(node, cx, &flows) {
         return false;
     }
     let graph = cx.map.graph(node, FRESH_MAP);
@@ -40,6 +40,6 @@ pub(super) fn is_worth_waiting(node: &mut Node<'_>, cx: &mut Context, dest: Node
     let (back, whole) =
         (shortest(flows.iter().fold(0, |most, flow| flow.largest.max(most))), shortest(u16::MAX));
     back.zip(whole).is_some_and(|(back, whole)| {
-        is_longer(whole, URGENT, back) && !spans_last_resort(node.routes.metric(dest) - whole)
+        is_longer(whole, URGENT, back) && !spans_last_resort(node.vector.metric(dest) - whole)
     })
 }

@@ -27,6 +27,7 @@ mod plan;
 mod probes;
 mod protection;
 mod refusals;
+pub(crate) mod reroute;
 mod route;
 mod steps;
 mod stranded;
@@ -54,7 +55,7 @@ use self::switch::Switch;
 use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::node::Node;
-use crate::routes::{Routes, spans_last_resort};
+use crate::vector::{Vector, spans_last_resort};
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release};
 use crate::{DetourView, Flow, Metric, NodeId, PathId, Span, Time};
 
@@ -138,10 +139,10 @@ fn fresh_mends(
 /// route has just left is shunned for some seconds more, and a hold that began now would outlast that.
 fn is_worth_waiting(node: &mut Node<'_>, cx: &mut Context, dest: NodeId) -> bool {
     let graph = cx.map.graph(node, RECENT_MAP);
-    let awaits_shunned = node.now - node.routes.changed(dest) < LONGEST_SHUN * 2
+    let awaits_shunned = node.now - node.vector.changed(dest) < LONGEST_SHUN * 2
         && is_longer(graph.distance(dest), URGENT, graph.distance_unshunned(dest))
-        && !spans_last_resort(node.routes.metric(dest) - graph.distance(dest))
-        && !node.routes.may_settle(node.now, dest);
+        && !spans_last_resort(node.vector.metric(dest) - graph.distance(dest))
+        && !node.vector.may_settle(node.now, dest);
     awaits_shunned || holes::is_worth_waiting(node, cx, dest)
 }
 
@@ -217,7 +218,7 @@ impl Entry {
                 && rested
                 && (held == Span::ZERO || route.drops_any(node))
                 && !is_worth_waiting(node, cx, route.dest)
-                && !node.routes.is_about_to_return(now, route.dest)
+                && !node.vector.is_about_to_return(now, route.dest)
             {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
             }
@@ -317,7 +318,7 @@ impl Ingress {
             mends_seen: Time(0),
             due: Time::NEVER,
         };
-        self.cx.map.want(node.now, node.routes, dest);
+        self.cx.map.want(node.now, node.vector, dest);
         let entry = self.entries.entry(dest).or_insert_with(new);
         self.timers.remove(&(entry.due, dest));
         self.baselines.hand_over(node, &mut entry.route);
@@ -345,12 +346,12 @@ impl Ingress {
         let now = node.now;
         self.cx.probes.expire(now);
         self.traces.retain(|_, trace| now - trace.at < TRACE_KEEPS * 2);
-        if node.routes.law.detours {
+        if node.vector.law.detours {
             self.monitor.tick(node, &mut self.cx.probes);
             self.baselines.tick(node);
             self.find_protected(node);
         }
-        if now < self.next_comparison || !node.routes.law.detours {
+        if now < self.next_comparison || !node.vector.law.detours {
             return;
         }
         self.next_comparison = now + COMPARE_EVERY;
@@ -363,11 +364,11 @@ impl Ingress {
             if let Some(entry) = self.entries.get_mut(&dest).filter(|_| bursty.contains(&dest)) {
                 entry.route.judge_bursts(node, |flow| self.monitor.watches.get(&dest)?.loss_beside(flow));
             }
-            let metric = node.routes.metric(dest);
+            let metric = node.vector.metric(dest);
             let slow = metric.is_finite()
                 && is_longer(metric, 1.5, self.cx.map.graph(node, RECENT_MAP).distance(dest));
             // The vector may yet find the shorter path by itself, but not a hole that only some flows pass.
-            let may_follow = node.routes.may_settle(now, dest) && metric < NEARLY_FAILED;
+            let may_follow = node.vector.may_settle(now, dest) && metric < NEARLY_FAILED;
             if (slow || bursty.contains(&dest)) && !self.entries.contains_key(&dest) && !may_follow {
                 self.with(node, dest, |entry, _, _| entry.next_refresh = now);
             } else if !may_follow && self.cx.map.may_hide_length(node, dest) {
@@ -397,8 +398,8 @@ impl Ingress {
     }
 
     /// Call it before a node's record is replaced.
-    pub fn note_record(&mut self, now: Time, routes: &Routes, dest: NodeId) {
-        self.entries.get_mut(&dest).into_iter().for_each(|entry| entry.route.note_record(now, routes));
+    pub fn note_record(&mut self, now: Time, vector: &Vector, dest: NodeId) {
+        self.entries.get_mut(&dest).into_iter().for_each(|entry| entry.route.note_record(now, vector));
     }
 
     pub fn has_detours(&self, dest: NodeId) -> bool {
@@ -522,7 +523,7 @@ impl Ingress {
     pub fn hear_solicit(&mut self, node: &mut Node<'_>, owner: NodeId, dest: NodeId, hop: Hop) {
         self.cx.probes.reports.learn(node.now, owner, hop);
         let mut taken = false;
-        if node.routes.law.detours && !node.flows(dest).is_empty() {
+        if node.vector.law.detours && !node.flows(dest).is_empty() {
             self.with(node, dest, |entry, node, cx| {
                 entry.route.excuse(node.now + (hop.window - NOTICE_TAKES));
                 taken = entry.answer(node, cx, Tunnel { owner, link: hop.link });

@@ -13,9 +13,9 @@ use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
 use super::route::Faults;
 use super::steps::crosses;
-use crate::admission::room::{BULK_GAIN, FAR_GAIN};
 use crate::link::{BULK_SHARE, FAILED, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
+use crate::owner::room::{BULK_GAIN, FAR_GAIN};
 use crate::wire::{Elasticity, Hop};
 use crate::{Flow, FlowId, Metric, NodeId, PathId, Priority, Rate};
 

@@ -114,7 +114,7 @@ impl Probes {
         purpose: Purpose,
     ) {
         self.out.insert(ticket, Sent { dest, at: node.now, path });
-        node.routes.counters.claims_sent += u64::from(matches!(purpose, Purpose::Reserve(_)));
+        node.vector.counters.claims_sent += u64::from(matches!(purpose, Purpose::Reserve(_)));
         links.reverse();
         let (ingress, back, hops) = (node.me(), Vec::new(), Vec::new());
         let wants_room = matches!(purpose, Purpose::Query(_) | Purpose::Reserve(_));

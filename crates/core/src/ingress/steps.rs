@@ -33,5 +33,5 @@ pub(super) fn has_stricter_relay(node: &Node<'_>, path: &[Step]) -> bool {
 }
 
 fn tenants_of(node: &Node<'_>, id: NodeId) -> Option<u64> {
-    node.routes.record(id)?.roles?.tenants
+    node.vector.record(id)?.roles?.tenants
 }

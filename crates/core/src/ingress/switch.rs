@@ -23,7 +23,7 @@ impl Ingress {
     /// The passengers of a change of the next hop for `dest`. A route that has none is idle.
     pub fn passengers(&self, node: &mut Node<'_>, dest: NodeId) -> BTreeSet<NodeId> {
         let carried = vector_rates(node, dest).into_keys();
-        carried.chain(node.routes.sharing_route(dest).filter(|&it| self.has_detours(it))).collect()
+        carried.chain(node.vector.sharing_route(dest).filter(|&it| self.has_detours(it))).collect()
     }
 
     /// Starts the negotiations that make `link` the next hop for `dest`, unless a passenger is busy or on hold. Returns
@@ -57,11 +57,11 @@ impl Ingress {
             None => false,
         };
         // The present path may have become the better one again while the new one was asked for room.
-        let metric = node.routes.metric(dest);
+        let metric = node.vector.metric(dest);
         let has_switched = is_agreed
-            && node.routes.candidates(dest).any(|it| it.link == switch.link && it.metric < metric)
-            && switch.passengers.iter().all(|&it| node.routes.share_route(dest, it))
-            && node.routes.switch(node.now, dest, switch.link);
+            && node.vector.candidates(dest).any(|it| it.link == switch.link && it.metric < metric)
+            && switch.passengers.iter().all(|&it| node.vector.share_route(dest, it))
+            && node.vector.switch(node.now, dest, switch.link);
         for &dest in &switch.passengers {
             self.switches.remove(&dest);
             self.with(node, dest, |entry, node, cx| {

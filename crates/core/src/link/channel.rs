@@ -150,7 +150,7 @@ impl SegmentSender {
         self.budget.time_for(now, bytes).max(by_window)
     }
 
-    /// Returns two times for [checks](crate::routes::Lane::is_for_checks): from when the stream has room to spare for
+    /// Returns two times for [checks](crate::vector::Lane::is_for_checks): from when the stream has room to spare for
     /// them, and from when census messages may have a segment of their own. The census leaves a quarter of
     /// [`MOST_UNACKED`] and [`SPARE`] of each burst to more urgent messages, and the other checks half of that.
     pub fn spare_at(&self) -> [Time; 2] {

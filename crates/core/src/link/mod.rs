@@ -47,14 +47,19 @@ use self::host_delay::Host;
 use self::rest::RESTING_PATIENCE;
 use self::sample::Diagnosis;
 use self::shun::Shun;
-use crate::gate::{LONGEST_ROUND_TRIP, WAIT_FOR_SIGN_OF_LIFE};
-use crate::rivals::RivalCost;
+use crate::types::rivals::RivalCost;
 use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding, PathSkew};
 use crate::{
     Arrival, Condition, Directions, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId, Port,
     Rate, Reading, Span, Time,
 };
 
+/// A neighbour from which nothing has come in this time is taken to be absent. That is longer than the round trip
+/// of any tunnel for which Repair is promised. It is no longer still, because every crash beside a dead peer
+/// waits this long.
+pub(crate) const WAIT_FOR_SIGN_OF_LIFE: Span = Span::secs(3);
+/// No path over land, sea or one satellite takes longer. It stands for a round trip that was never measured.
+const LONGEST_ROUND_TRIP: Span = Span::millis(800);
 /// A greeting is answered at once, but no sooner than this after our last hello.
 const GREETING_GAP: Span = Span::millis(10);
 /// A neighbour that others have given up gets only this part of the grace. That is still twice the stall that earned it.

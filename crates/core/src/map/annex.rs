@@ -1,6 +1,6 @@
 //! What a list's [`Annex`] says of its origin's groups and tunnels, and when a change to it is worth spreading.
 
-use crate::routes::Routes;
+use crate::vector::Vector;
 use crate::wire::{Adjacency, Annex, GroupState, MAX_HOPS, Traits};
 use crate::{LinkId, Metric, Time};
 
@@ -30,13 +30,13 @@ pub(super) fn are_alike(annexes: [&Annex; 2], listed: &[Adjacency], slack: fn(Me
 }
 
 /// The annex of this node's own list.
-pub(super) fn own_annex(now: Time, routes: &Routes) -> Annex {
-    let served = routes.served_groups(now).filter(|_| routes.table.transit);
-    let divided = routes.divided_groups(now).into_iter().map(|group| (group, GroupState::Divided));
+pub(super) fn own_annex(now: Time, vector: &Vector) -> Annex {
+    let served = vector.served_groups(now).filter(|_| vector.table.transit);
+    let divided = vector.divided_groups(now).into_iter().map(|group| (group, GroupState::Divided));
     Annex {
-        needs_all_routes: routes.has_neighbour_without_groups(),
+        needs_all_routes: vector.has_neighbour_without_groups(),
         groups: served.chain(divided).take(MAX_HOPS).collect(),
-        inward: routes.inward_tunnels().take(if routes.is_in_group() { MAX_HOPS } else { 0 }).collect(),
+        inward: vector.inward_tunnels().take(if vector.is_in_group() { MAX_HOPS } else { 0 }).collect(),
         ..Annex::default()
     }
 }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::graph::{Branch, dijkstra};
 use super::stagger::share_of;
 use crate::link::FAILED;
-use crate::routes::Routes;
+use crate::vector::Vector;
 use crate::wire::{Adjacency, MAX_HOPS};
 use crate::{Metric, NodeId, Span, Time};
 
@@ -88,11 +88,11 @@ impl Depth {
     pub fn review<'a>(
         &mut self,
         now: Time,
-        routes: &mut Routes,
+        vector: &mut Vector,
         nodes: impl ExactSizeIterator<Item = NodeId>,
         list: impl Fn(NodeId) -> Option<&'a [Adjacency]>,
     ) {
-        let (me, searched) = (routes.me(), Cell::new(0));
+        let (me, searched) = (vector.me(), Cell::new(0));
         let from = |node| {
             let list = list(node).unwrap_or_default();
             searched.update(|count| count + list.len() as u64);
@@ -108,7 +108,7 @@ impl Depth {
             }
             (self.outdated, self.next_review) = (false, now + REVIEW_GAP);
             self.pending =
-                if nodes.len() > MAX_HOPS && !routes.is_in_group() { in_doubt(me, from) } else { Vec::new() };
+                if nodes.len() > MAX_HOPS && !vector.is_in_group() { in_doubt(me, from) } else { Vec::new() };
             self.has_waited = false;
             self.next_repeat = (!self.pending.is_empty()).then_some(now + REVIEW_AGAIN);
             self.allowed.retain(|dest, _| self.pending.binary_search(dest).is_ok());
@@ -129,10 +129,10 @@ impl Depth {
             }
         }
         let too_far = self.allowed.iter().flat_map(|(&dest, allowed)| {
-            routes.adjacencies().filter(|it| !allowed.contains(&it.to)).map(move |it| (dest, it.link))
+            vector.adjacencies().filter(|it| !allowed.contains(&it.to)).map(move |it| (dest, it.link))
         });
-        routes.set_too_far(too_far.collect());
-        routes.counters.tunnels_searched += searched.get();
+        vector.set_too_far(too_far.collect());
+        vector.counters.tunnels_searched += searched.get();
     }
 }
 

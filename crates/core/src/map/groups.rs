@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::annex::own_annex;
 use super::{Map, RECENT_MAP, Want};
 use crate::node::Node;
-use crate::routes::{FAR, Routes, is_short};
+use crate::vector::{FAR, Vector, is_short};
 use crate::wire::{Annex, GroupState, MAX_HOPS};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
@@ -42,21 +42,21 @@ impl Map {
     }
 
     /// Fetches the list of `dest`, if it is a member of a group, and keeps it for a while.
-    pub fn want(&mut self, now: Time, routes: &mut Routes, dest: NodeId) {
+    pub fn want(&mut self, now: Time, vector: &mut Vector, dest: NodeId) {
         if let Some(want) = self.wanted.get_mut(&dest) {
             want.until = now + WANTED_FOR;
-        } else if routes.is_member(dest) {
+        } else if vector.is_member(dest) {
             self.wanted.insert(dest, Want { since: now, until: now + WANTED_FOR });
             self.members_changed = true;
-            self.subscribe_promptly(now, routes, dest);
+            self.subscribe_promptly(now, vector, dest);
         }
     }
 
     /// Whether the vector's way to a member of a group may be far longer than its metric says. It may if it can end at a
     /// gateway that has no tunnel to the member, and is so short that the way on from there matters.
     pub fn may_hide_length(&mut self, node: &Node<'_>, dest: NodeId) -> bool {
-        let metric = node.routes.metric(dest);
-        let Some(group) = node.routes.followed_group(dest).filter(|_| metric < FAR + FAR) else {
+        let metric = node.vector.metric(dest);
+        let Some(group) = node.vector.followed_group(dest).filter(|_| metric < FAR + FAR) else {
             return false;
         };
         let (graph, inward) = (self.graph(node, RECENT_MAP), &self.annex(dest).inward);
@@ -69,25 +69,25 @@ impl Map {
         self.wanted.get(&dest).is_some_and(|it| now - it.since < AWAITED_FOR) && self.list(dest).is_none()
     }
 
-    pub(super) fn subscribe_promptly(&mut self, now: Time, routes: &mut Routes, node: NodeId) {
+    pub(super) fn subscribe_promptly(&mut self, now: Time, vector: &mut Vector, node: NodeId) {
         let had_source = self.origins.get(&node).is_some_and(|it| it.source.is_some());
-        if !self.subscribe(routes, node) {
+        if !self.subscribe(vector, node) {
             self.unsure.insert(node);
-        } else if let Some(link) = routes.table.next_hop(node).filter(|_| !had_source) {
-            routes.hasten(now, link);
+        } else if let Some(link) = vector.table.next_hop(node).filter(|_| !had_source) {
+            vector.hasten(now, link);
         }
     }
 
     /// Keeps the lists of the members that this node's own flows go to, and lets the others go.
     pub fn want_destinations(&mut self, node: &mut Node<'_>) {
-        if node.now < self.next_reading || !node.routes.knows_groups() {
+        if node.now < self.next_reading || !node.vector.knows_groups() {
             return;
         }
         self.next_reading = node.now + READ_EVERY;
         for flows in node.all_flows().chunk_by(|a, b| a.dest == b.dest) {
-            self.want(node.now, node.routes, flows[0].dest);
+            self.want(node.now, node.vector, flows[0].dest);
         }
-        node.all_ended().iter().for_each(|ended| self.want(node.now, node.routes, ended.dest));
+        node.all_ended().iter().for_each(|ended| self.want(node.now, node.vector, ended.dest));
         self.unsure.extend(self.wanted.extract_if(.., |_, it| it.until <= node.now).map(|it| it.0));
     }
 
@@ -105,12 +105,12 @@ impl Map {
     }
 
     /// Moves the subscription to a gateway's list at once. It may have come by the tunnel whose failure divides the group.
-    fn follow_gateway(&mut self, now: Time, routes: &mut Routes, gateway: NodeId) {
-        if let Some(link) = routes.table.next_hop(gateway)
+    fn follow_gateway(&mut self, now: Time, vector: &mut Vector, gateway: NodeId) {
+        if let Some(link) = vector.table.next_hop(gateway)
             && self.origins.get(&gateway).is_some_and(|it| it.source != Some(link))
-            && self.subscribe(routes, gateway)
+            && self.subscribe(vector, gateway)
         {
-            routes.hasten(now, link);
+            vector.hasten(now, link);
         }
     }
 
@@ -118,7 +118,7 @@ impl Map {
     pub(super) fn hear_interest_in_gateway(
         &mut self,
         now: Time,
-        routes: &mut Routes,
+        vector: &mut Vector,
         link: LinkId,
         gateway: NodeId,
     ) {
@@ -126,52 +126,52 @@ impl Map {
             self.pressing.insert(gateway.0.into());
         }
         if self.origins.get(&gateway).is_some_and(|it| it.source == Some(link)) {
-            self.follow_gateway(now, routes, gateway);
+            self.follow_gateway(now, vector, gateway);
         }
     }
 
     /// Reviews the groups without waiting for a round of hellos, if a member's packets may be getting lost.
-    pub(super) fn press_groups(&mut self, now: Time, routes: &mut Routes, has_lost_any: bool) {
+    pub(super) fn press_groups(&mut self, now: Time, vector: &mut Vector, has_lost_any: bool) {
         self.has_group_news |= has_lost_any;
-        for gateway in Vec::from_iter(routes.cut_off_groups(now).flat_map(|group| self.gateways(group))) {
-            self.follow_gateway(now, routes, gateway);
+        for gateway in Vec::from_iter(vector.cut_off_groups(now).flat_map(|group| self.gateways(group))) {
+            self.follow_gateway(now, vector, gateway);
         }
         // What this node finds is news to itself too, and may open the group.
         for _ in 0..2 {
-            if !std::mem::take(&mut self.has_group_news) || !routes.table.transit {
+            if !std::mem::take(&mut self.has_group_news) || !vector.table.transit {
                 return;
             }
-            self.review_groups(now, routes);
-            if own_annex(now, routes).groups != self.annex(routes.me()).groups {
-                self.issue(now, routes);
+            self.review_groups(now, vector);
+            if own_annex(now, vector).groups != self.annex(vector.me()).groups {
+                self.issue(now, vector);
             }
         }
     }
 
     /// Tells the vector what the lists show of each group that this node is a gateway of.
-    pub(super) fn review_groups(&self, now: Time, routes: &mut Routes) {
-        for (nth, (group, _)) in Vec::from_iter(routes.served_groups(now)).into_iter().enumerate() {
-            let is_alive = |&node: &NodeId| node != routes.me() && self.reach.has_reached(node);
+    pub(super) fn review_groups(&self, now: Time, vector: &mut Vector) {
+        for (nth, (group, _)) in Vec::from_iter(vector.served_groups(now)).into_iter().enumerate() {
+            let is_alive = |&node: &NodeId| node != vector.me() && self.reach.has_reached(node);
             let mut unreached: BTreeSet<_> = self.gateways(group).filter(is_alive).collect();
             let mut joined: Vec<_> =
-                routes.near_neighbours(group).filter(|it| unreached.remove(it)).collect();
+                vector.near_neighbours(group).filter(|it| unreached.remove(it)).collect();
             for nth in 0.. {
                 let Some(&node) = joined.get(nth).filter(|_| !unreached.is_empty()) else { break };
                 let onward = self.list(node).unwrap_or_default().iter().filter(|it| is_short(it.cost));
                 joined.extend(onward.map(|it| it.to).filter(|it| unreached.remove(it)));
             }
-            joined.push(routes.me());
+            joined.push(vector.me());
             let finds = |node, state| self.gateways[&(group, node)] == state;
             // A gateway that has died seems cut off too, but does not say so.
             if unreached.iter().any(|&node| finds(node, GroupState::CutOff)) {
-                routes.confirm_division(group);
+                vector.confirm_division(group);
             }
             let is_divided = self.gateways(group).any(|node| finds(node, GroupState::Divided));
             // Only a node's own route is kept within the hops that a packet survives.
             let must_open = is_divided || self.in_need > 0 || self.depth.has_long_paths() || nth >= MAX_HOPS;
-            let (me, part) = (routes.me(), (!unreached.is_empty()).then_some(&joined[..]));
+            let (me, part) = (vector.me(), (!unreached.is_empty()).then_some(&joined[..]));
             let ways = LazyCell::new(|| self.ways_within(me, group));
-            routes.review_group(now, group, part, |leaf| ways.get(&leaf).copied(), must_open);
+            vector.review_group(now, group, part, |leaf| ways.get(&leaf).copied(), must_open);
         }
     }
 }

@@ -26,7 +26,7 @@ pub use self::snapshot::{MapSnapshot, OnwardPaths};
 use self::stagger::share_of;
 use crate::link::{FAILED, SHUNNED};
 use crate::node::Node;
-use crate::routes::{Routes, SlotSet};
+use crate::vector::{SlotSet, Vector};
 use crate::wire::{Adjacency, Annex, GroupState, MAX_HOPS, MapPart, Message};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
@@ -177,8 +177,8 @@ fn is_alike(old: &[Adjacency], new: &[Adjacency], slack: fn(Metric) -> u32) -> b
 }
 
 /// A node that is never transit lists its tunnels as failed, which no other node's search takes.
-fn surcharge(routes: &Routes) -> Metric {
-    if routes.never_transit { FAILED } else { Metric::ZERO }
+fn surcharge(vector: &Vector) -> Metric {
+    if vector.never_transit { FAILED } else { Metric::ZERO }
 }
 
 static NO_ANNEX: Annex = Annex {
@@ -253,8 +253,8 @@ impl Map {
             let me = node.me();
             let own = self.origins.get(&me).and_then(|it| it.list.as_deref()).unwrap_or_default().iter();
             let own: Vec<_> =
-                own.map(|it| Adjacency { cost: it.cost - surcharge(node.routes), ..*it }).collect();
-            self.members_changed = node.routes.knows_groups();
+                own.map(|it| Adjacency { cost: it.cost - surcharge(node.vector), ..*it }).collect();
+            self.members_changed = node.vector.knows_groups();
             let lists = self.origins.iter().filter(|it| !it.1.is_member).filter_map(|(&id, origin)| {
                 Some((id, if id == me { &own } else { origin.list.as_deref()? }))
             });
@@ -344,68 +344,68 @@ impl Map {
 
     /// Issues our own list, moves subscriptions and sends the lists that are owed. Call it just before hellos
     /// leave, so that its messages share their packets.
-    pub fn tend(&mut self, now: Time, routes: &mut Routes) {
+    pub fn tend(&mut self, now: Time, vector: &mut Vector) {
         self.tended = now;
-        routes.counters.tunnels_searched += std::mem::take(&mut self.laid_out) as u64;
-        self.issue(now, routes);
-        self.unsure.extend(std::iter::from_fn(|| routes.rerouted.pop()).map(|id| NodeId(id as u16)));
+        vector.counters.tunnels_searched += std::mem::take(&mut self.laid_out) as u64;
+        self.issue(now, vector);
+        self.unsure.extend(std::iter::from_fn(|| vector.rerouted.pop()).map(|id| NodeId(id as u16)));
         for node in std::mem::take(&mut self.unsure) {
-            if !self.subscribe(routes, node) {
+            if !self.subscribe(vector, node) {
                 self.unsure.insert(node);
             }
         }
         let list = |node| self.origins.get(&node)?.list.as_deref();
-        self.reach.review(now, routes, list, self.gateways.keys().copied());
-        self.depth.review(now, routes, self.origins.keys().copied(), list);
-        self.review_groups(now, routes);
+        self.reach.review(now, vector, list, self.gateways.keys().copied());
+        self.depth.review(now, vector, self.origins.keys().copied(), list);
+        self.review_groups(now, vector);
         for (&link, neighbour) in &mut self.neighbours {
-            while routes.has_leisure(link)
+            while vector.has_leisure(link)
                 && let Some(id) = neighbour.owed.pop()
             {
                 let node = NodeId(id as u16);
                 let Some(list) = self.origins.get(&node).and_then(|it| it.list.as_ref()) else { continue };
                 parts(node, list, self.annexes.get(&node))
-                    .for_each(|part| routes.post_with_hello(link, part));
+                    .for_each(|part| vector.post_with_hello(link, part));
             }
         }
     }
 
     /// Does what cannot wait for a round of hellos after a failure, so that the routes to a dead node are in doubt
     /// before they are repaired. Call it before routes are chosen. It is cheap if nothing has failed.
-    pub fn press(&mut self, now: Time, routes: &mut Routes) {
-        let losses = std::mem::take(&mut routes.losses);
+    pub fn press(&mut self, now: Time, vector: &mut Vector) {
+        let losses = std::mem::take(&mut vector.losses);
         if losses.link && now >= self.next_press {
             self.next_press = now + LIST_GAP;
-            self.issue(now, routes);
+            self.issue(now, vector);
         }
         // Without a silent node, the review waits for the hellos. A tunnel that was down for a moment is back by then.
         if losses.next_hop && self.reach.knows_of_silence() {
             let list = |node| self.origins.get(&node)?.list.as_deref();
-            self.reach.review(now, routes, list, self.gateways.keys().copied());
+            self.reach.review(now, vector, list, self.gateways.keys().copied());
         }
-        self.press_groups(now, routes, losses.member || losses.link);
+        self.press_groups(now, vector, losses.member || losses.link);
         while let Some(id) = self.pressing.pop() {
             let node = NodeId(id as u16);
             let Some(list) = self.origins.get(&node).and_then(|it| it.list.as_ref()) else { continue };
             for (&link, neighbour) in &mut self.neighbours {
-                if routes.has_leisure(link) && neighbour.owed.remove(id) {
+                if vector.has_leisure(link) && neighbour.owed.remove(id) {
                     parts(node, list, self.annexes.get(&node))
-                        .for_each(|part| routes.post_with_hello(link, part));
-                    routes.hasten(now, link);
+                        .for_each(|part| vector.post_with_hello(link, part));
+                    vector.hasten(now, link);
                 }
             }
         }
     }
 
     /// Makes a new version of our own list, if one is due.
-    fn issue(&mut self, now: Time, routes: &Routes) {
-        let own = routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit);
-        let own = own.filter(|it| !routes.covers_neighbour(it.to)).take(MOST_EACH);
-        let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();
-        let listed = self.list(routes.me()).unwrap_or_default();
-        let may_correct = now - self.issued >= correction_gap(routes.me(), self.origins.len());
-        let annex = self.with_traits(routes.me(), &own, own_annex(now, routes));
-        let told = self.annex(routes.me());
+    fn issue(&mut self, now: Time, vector: &Vector) {
+        let own = vector.adjacencies().filter(|_| vector.table.transit || vector.never_transit);
+        let own = own.filter(|it| !vector.covers_neighbour(it.to)).take(MOST_EACH);
+        let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(vector), ..it }).collect();
+        let listed = self.list(vector.me()).unwrap_or_default();
+        let may_correct = now - self.issued >= correction_gap(vector.me(), self.origins.len());
+        let annex = self.with_traits(vector.me(), &own, own_annex(now, vector));
+        let told = self.annex(vector.me());
         let is_regrouped = (&annex.groups, annex.needs_all_routes) != (&told.groups, told.needs_all_routes);
         let has_lost = own.len() < listed.len();
         let is_due = has_lost || now >= self.next_issue;
@@ -422,14 +422,14 @@ impl Map {
                 self.next_issue = now + LIST_GAP;
             }
             self.issued = now;
-            self.set_list(routes.me(), Some(own.into()), annex);
+            self.set_list(vector.me(), Some(own.into()), annex);
         }
     }
 
     /// Moves the subscription for `node` to the next hop, or forgets the origin if it has no route or is a member
     /// that nobody wants. Returns false if the link is too busy, and it must be tried again.
-    fn subscribe(&mut self, routes: &mut Routes, node: NodeId) -> bool {
-        let (is_member, id) = (routes.is_member(node), node.0.into());
+    fn subscribe(&mut self, vector: &mut Vector, node: NodeId) -> bool {
+        let (is_member, id) = (vector.is_member(node), node.0.into());
         if is_member
             && self.asked.contains(id)
             && !self.neighbours.values().any(|it| it.subscribed.contains(id))
@@ -437,11 +437,11 @@ impl Map {
             self.asked.remove(id);
         }
         let is_wanted = !is_member || self.asked.contains(id) || self.wanted.contains_key(&node);
-        let next_hop = routes.table.next_hop(node).filter(|_| is_wanted);
+        let next_hop = vector.table.next_hop(node).filter(|_| is_wanted);
         // The old source would otherwise go on fetching a member's list for us.
         let old = is_member.then(|| self.origins.get_mut(&node)?.source.take_if(|it| Some(*it) != next_hop));
         if let Some(old) = old.flatten() {
-            routes.post_with_hello(old, Message::Subscribe { node, digest: None });
+            vector.post_with_hello(old, Message::Subscribe { node, digest: None });
         }
         let Some(link) = next_hop else {
             self.set_list(node, None, Annex::default());
@@ -454,9 +454,9 @@ impl Map {
             (self.changed, self.reshaped) = (true, true);
         }
         let source = &mut origin.source;
-        if *source != Some(link) && routes.has_leisure(link) {
+        if *source != Some(link) && vector.has_leisure(link) {
             *source = Some(link);
-            routes.post_with_hello(link, Message::Subscribe { node, digest: Some(digest) });
+            vector.post_with_hello(link, Message::Subscribe { node, digest: Some(digest) });
         }
         *source == Some(link)
     }
@@ -465,7 +465,7 @@ impl Map {
     pub fn hear_subscription(
         &mut self,
         now: Time,
-        routes: &mut Routes,
+        vector: &mut Vector,
         link: LinkId,
         node: NodeId,
         theirs: Option<u32>,
@@ -481,33 +481,33 @@ impl Map {
             }
             self.asked.insert(id);
         }
-        if node == routes.me() && routes.is_in_group() {
+        if node == vector.me() && vector.is_in_group() {
             self.pressing.insert(id);
-        } else if node != routes.me() && routes.is_member(node) {
+        } else if node != vector.me() && vector.is_member(node) {
             self.pressing.insert(id);
-            self.subscribe_promptly(now, routes, node);
+            self.subscribe_promptly(now, vector, node);
         } else if !self.annex(node).groups.is_empty() {
-            self.hear_interest_in_gateway(now, routes, link, node);
+            self.hear_interest_in_gateway(now, vector, link, node);
         }
     }
 
-    pub fn hear_part(&mut self, routes: &mut Routes, link: LinkId, part: MapPart) {
+    pub fn hear_part(&mut self, vector: &mut Vector, link: LinkId, part: MapPart) {
         let MapPart { node, first, last, adjacencies, annex } = part;
-        routes.counters.tunnels_heard += (adjacencies.len() + annex.inward.len()) as u64;
+        vector.counters.tunnels_heard += (adjacencies.len() + annex.inward.len()) as u64;
         let partial = &mut self.neighbours.entry(link).or_default().partial;
         let start = if first { Some((node, Vec::new())) } else { partial.take() };
         let Some((_, mut list)) = start.filter(|(origin, _)| *origin == node) else {
-            return routes.counters.nonsense += 1;
+            return vector.counters.nonsense += 1;
         };
         list.extend(adjacencies);
         if list.len() > MOST_EACH || self.adjacencies + list.len() > MOST_IN_ALL {
-            routes.counters.overflows += 1;
+            vector.counters.overflows += 1;
         } else if !last {
             *partial = Some((node, list));
         } else if self.origins.get(&node).is_some_and(|origin| origin.source == Some(link)) {
             self.set_list(node, Some(list.into()), annex);
-        } else if routes.has_leisure(link) {
-            routes.post_with_hello(link, Message::Subscribe { node, digest: None });
+        } else if vector.has_leisure(link) {
+            vector.post_with_hello(link, Message::Subscribe { node, digest: None });
         }
     }
 

@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::routes::{DOUBTED_FOR, Routes, SlotSet};
+use crate::vector::{DOUBTED_FOR, SlotSet, Vector};
 use crate::wire::Adjacency;
 use crate::{NodeId, Time};
 
@@ -117,25 +117,25 @@ impl Reach {
     pub fn review<'a>(
         &mut self,
         now: Time,
-        routes: &mut Routes,
+        vector: &mut Vector,
         list: impl Fn(NodeId) -> Option<&'a [Adjacency]>,
         gateways: impl Iterator<Item = (NodeId, NodeId)>,
     ) {
         self.outdated |=
             self.dropped.extract_if(.., |_, it| it.until <= now).filter(|it| it.1.silent).count() > 0;
         self.outdated |=
-            self.revived.iter().any(|&it| self.finder(it).is_none() && !routes.is_revived(now, it));
+            self.revived.iter().any(|&it| self.finder(it).is_none() && !vector.is_revived(now, it));
         // A member of a group has only its gateways to try, and they doubt for it.
-        if !self.outdated && self.grown.is_empty() || routes.is_in_group() {
+        if !self.outdated && self.grown.is_empty() || vector.is_in_group() {
             return;
         }
         let (mut before, mut ahead) = (SlotSet::default(), Vec::new());
         if std::mem::take(&mut self.outdated) {
-            let me = routes.me();
+            let me = vector.me();
             before = std::mem::take(&mut self.reached);
             (self.found_by, self.grown, self.revived) = Default::default();
             // Our own list may be behind our links. We hear a neighbour ourselves, whatever others say of it.
-            ahead.extend(routes.adjacencies().map(|it| it.to).chain([me]).map(|node| (node, me)));
+            ahead.extend(vector.adjacencies().map(|it| it.to).chain([me]).map(|node| (node, me)));
         }
         loop {
             for (node, finder) in ahead.drain(..) {
@@ -143,7 +143,7 @@ impl Reach {
                 self.found_by.resize(self.found_by.len().max(id + 1), None);
                 self.found_by[id] = Some(finder);
                 if !before.remove(id) && !self.reached.contains(id) {
-                    routes.end_doubt(node);
+                    vector.end_doubt(node);
                 }
                 self.reached.insert(id);
                 if node != finder {
@@ -151,21 +151,21 @@ impl Reach {
                 }
             }
             let Some(from) = self.grown.pop().map(|id| NodeId(id as u16)) else { break };
-            routes.counters.tunnels_searched += list(from).map_or(0, |it| it.len() as u64);
+            vector.counters.tunnels_searched += list(from).map_or(0, |it| it.len() as u64);
             let is_new = |node: &NodeId| self.finder(*node).is_none() && !self.is_silent(*node);
             ahead.extend(neighbours(list(from).unwrap_or_default()).filter(is_new).map(|node| (node, from)));
         }
         while let Some(id) = before.pop() {
-            if routes.is_revived(now, NodeId(id as u16)) {
+            if vector.is_revived(now, NodeId(id as u16)) {
                 self.reached.insert(id);
                 self.revived.push(NodeId(id as u16));
             } else {
-                routes.doubt(now, NodeId(id as u16));
+                vector.doubt(now, NodeId(id as u16));
             }
         }
         let groups = gateways.filter(|it| self.has_reached(it.1)).map(|it| it.0).collect();
         for &group in self.groups.symmetric_difference(&groups) {
-            routes.set_group_doubt(now, group, !groups.contains(&group));
+            vector.set_group_doubt(now, group, !groups.contains(&group));
         }
         self.groups = groups;
     }
@@ -180,12 +180,12 @@ mod tests {
 
     #[test]
     fn extending_the_last_search_reaches_what_a_new_one_would() {
-        let (mut rng, mut routes) =
-            (rand_chacha::ChaCha8Rng::seed_from_u64(1), Routes::new(NodeId(1), Law::NEAP));
+        let (mut rng, mut vector) =
+            (rand_chacha::ChaCha8Rng::seed_from_u64(1), Vector::new(NodeId(1), Law::NEAP));
         let (tag, capabilities) = (EpochTag(1), Default::default());
-        routes.widen();
+        vector.widen();
         let port = Port { neighbour: NodeId(2), inbound: tag, outbound: tag, capabilities };
-        routes.link_up(Time(0), LinkId(0), port, Metric(1), Metric(1));
+        vector.link_up(Time(0), LinkId(0), port, Metric(1), Metric(1));
         let (mut reach, mut lists, mut searches) = (Reach::default(), BTreeMap::<_, Vec<_>>::new(), 0);
         for now in (0..5000).map(|second| Time(0) + Span::secs(second)) {
             let origin = NodeId(rng.random_range(2..20));
@@ -197,7 +197,7 @@ mod tests {
                 searches += usize::from(reach.outdated);
                 let mut afresh = Reach { outdated: true, ..reach.clone() };
                 let [extended, whole] = [&mut reach, &mut afresh].map(|it| {
-                    it.review(now, &mut routes, |node| lists.get(&node).map(Vec::as_slice), [].into_iter());
+                    it.review(now, &mut vector, |node| lists.get(&node).map(Vec::as_slice), [].into_iter());
                     Vec::from_iter((1..20).filter(|&id| it.reached.contains(id)))
                 });
                 assert_eq!(extended, whole, "at {now:?}");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::graph::{Branch, dijkstra};
 use crate::link::LAST_RESORT;
-use crate::routes::SlotSet;
+use crate::vector::SlotSet;
 use crate::wire::{Adjacency, MAX_HOPS};
 use crate::{Metric, NodeId};
 

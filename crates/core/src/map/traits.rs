@@ -20,7 +20,7 @@ impl Map {
             let traits = Traits {
                 loss_price: node.links[link.index()].as_ref()?.loss_price(),
                 uplink: node.usage(link)?.uplink.map(|id| id.0),
-                drops_repair: !node.routes.table.port(link)?.capabilities.has(Capabilities::EXTENDED_HEADER),
+                drops_repair: !node.vector.table.port(link)?.capabilities.has(Capabilities::EXTENDED_HEADER),
             };
             (traits != Traits::default()).then_some((link, traits))
         };

@@ -74,7 +74,7 @@ impl Router {
             link.capacity.bulk_limit = bulk_limit.map(share);
             let pace = link.capacity.pace(now, || meter.queued(id));
             active |= link.capacity.is_active(now);
-            self.routes.table_version += u64::from(self.routes.table.set_pace(id, pace));
+            self.vector.table_version += u64::from(self.vector.table.set_pace(id, pace));
             self.report_train(now, id, now);
         }
         active
@@ -92,7 +92,7 @@ impl Router {
             && let Some(reach) =
                 epoch.arriving_train.report(passed_by, capacity.jitter().max(capacity.trip_jitter * 2))
         {
-            self.routes.post(now, id, Message::TrainReport(reach));
+            self.vector.post(now, id, Message::TrainReport(reach));
         }
     }
 }

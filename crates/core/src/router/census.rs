@@ -19,14 +19,14 @@ impl Router {
     /// Asks every reachable node about its tunnels, and about its flows too if `flows` is set. Any earlier
     /// census is dropped.
     pub fn start_census(&mut self, now: Time, flows: bool) {
-        self.census.start(now, &self.routes, self.rng.random_range(0..1 << 14), flows);
+        self.census.start(now, &self.vector, self.rng.random_range(0..1 << 14), flows);
     }
 
     /// Returns the answers of the census, this node's included, once every node has answered or been given
     /// up. Call it after every `advance`.
     pub fn poll_census(&mut self, now: Time, meter: &impl Meter) -> Option<Answers> {
-        let (mut answers, flows) = self.census.finish(now, &self.routes)?;
-        answers.insert(self.routes.me(), self.facts(now, meter, flows));
+        let (mut answers, flows) = self.census.finish(now, &self.vector)?;
+        answers.insert(self.vector.me(), self.facts(now, meter, flows));
         Some(answers)
     }
 
@@ -35,7 +35,7 @@ impl Router {
         NodeFacts {
             site: self.census.names.site.clone(),
             drained: self.drained,
-            never_transit: self.routes.never_transit,
+            never_transit: self.vector.never_transit,
             host_delay: self.host_delay.charge(),
             versions: self.census.versions,
             tunnels: self
@@ -51,11 +51,11 @@ impl Router {
     }
 
     pub(super) fn tend_census(&mut self, now: Time, meter: &impl Meter) {
-        while let Some(question) = self.census.next_question(now, &mut self.routes) {
+        while let Some(question) = self.census.next_question(now, &mut self.vector) {
             let facts = self.facts(now, meter, question.flows);
-            self.census.answer(now, &mut self.routes, question, &facts);
+            self.census.answer(now, &mut self.vector, question, &facts);
         }
-        self.census.ask(now, &mut self.routes);
+        self.census.ask(now, &mut self.vector);
         self.stir();
     }
 

@@ -20,8 +20,8 @@ impl Router {
         let host = self.host_delay.host(now);
         let runs_late = host.overrun || host.paused || host.lateness > RUNS_LATE;
         let clock = self.clock.steadiness(now);
-        let Self { traffic, routes, links, scratch, allowances, .. } = self;
-        (traffic, Node { now, routes, links, scratch, meter, allowances, runs_late, clock })
+        let Self { traffic, vector, links, scratch, allowances, .. } = self;
+        (traffic, Node { now, vector, links, scratch, meter, allowances, runs_late, clock })
     }
 
     /// Returns a function that gives half the round trip to any node, penalties included. Use it to compare
@@ -38,7 +38,7 @@ impl Router {
             // The map may lack a member of a group. One of its gateways is so near that it will do.
             let map = &self.traffic.ingress.cx.map;
             let place =
-                self.routes.followed_group(dest).and_then(|it| map.gateways(it).next()).unwrap_or(dest);
+                self.vector.followed_group(dest).and_then(|it| map.gateways(it).next()).unwrap_or(dest);
             let trip = ways
                 .as_ref()
                 .and_then(|(back, graph)| Some((graph.distance(place), *back.get(usize::from(place.0))?)));
@@ -46,7 +46,7 @@ impl Router {
                 .filter(|&(out, back)| (out + back).is_finite())
                 .map(|(out, back)| (i64::from(back.plain().0) - i64::from(out.plain().0)) / 2);
             let metric = self.metric(dest).skewed(skew.unwrap_or(0) as i32);
-            let is_mute = match self.routes.followed_group(dest).filter(|_| map.list(dest).is_none()) {
+            let is_mute = match self.vector.followed_group(dest).filter(|_| map.list(dest).is_none()) {
                 Some(group) => map.gateways(group).chain([place]).all(|it| mute.contains(&it)),
                 None => mute.contains(&dest),
             };

@@ -50,7 +50,7 @@ impl Router {
     }
 
     fn send_errands(&mut self) {
-        if self.census.send_errands(&mut self.routes) {
+        if self.census.send_errands(&mut self.vector) {
             self.stir();
         }
     }

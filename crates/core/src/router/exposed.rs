@@ -12,7 +12,7 @@ impl Router {
 
     /// Queues any message for the link's stream.
     pub fn post(&mut self, now: Time, link: LinkId, message: Message) {
-        self.routes.post(now, link, message);
+        self.vector.post(now, link, message);
         self.stir();
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Router;
-use crate::routes::margin;
+use crate::vector::margin;
 use crate::{
     CandidateView, Counters, LinkId, LinkView, MapSnapshot, Metric, NextHopView, NodeId, Observed, PathId,
     Record, RouteView, Span, Standing, Table, Time,
@@ -11,47 +11,47 @@ use crate::{
 
 impl Router {
     pub fn table(&self) -> &Table {
-        &self.routes.table
+        &self.vector.table
     }
 
     /// A number that changes whenever [`Self::table`] does.
     pub fn table_version(&self) -> u64 {
-        self.routes.table_version
+        self.vector.table_version
     }
 
     /// The records of other nodes, reachable or not.
     pub fn records(&self) -> impl Iterator<Item = (NodeId, &Record)> {
-        self.routes.records()
+        self.vector.records()
     }
 
     pub fn record(&self, node: NodeId) -> Option<&Record> {
-        self.routes.record(node)
+        self.vector.record(node)
     }
 
     /// The edition of the node's record. It is new after each of the node's starts, even if the record is the same.
     pub fn edition(&self, node: NodeId) -> Option<crate::Edition> {
-        self.routes.edition(node)
+        self.vector.edition(node)
     }
 
     /// Keeps `shared` in place of the node's record, if the two are equal. Many routers in one process then need one copy.
     pub fn share_record(&mut self, node: NodeId, shared: &Arc<Record>) {
-        self.routes.share_record(node, shared);
+        self.vector.share_record(node, shared);
     }
 
     /// Whether this router has the node's record, in the edition that the next hop last announced.
     pub fn has_current_record(&self, node: NodeId) -> bool {
-        self.routes.has_current_record(node)
+        self.vector.has_current_record(node)
     }
 
     /// The metric of the route in use, or infinity.
     pub fn metric(&self, dest: NodeId) -> Metric {
-        self.routes.metric(dest)
+        self.vector.metric(dest)
     }
 
     pub fn next_hop_view(&self, dest: NodeId) -> Option<NextHopView> {
         let (link, metric) = (self.table().next_hop(dest)?, self.metric(dest));
         let neighbour = self.table().port(link)?.neighbour;
-        Some(NextHopView { link, neighbour, metric, announced: metric - self.routes.cost(link) })
+        Some(NextHopView { link, neighbour, metric, announced: metric - self.vector.cost(link) })
     }
 
     /// Whether the path to `dest` through the link has just fallen silent, on the link itself or further on.
@@ -59,7 +59,7 @@ impl Router {
     /// # Panics
     /// If there has never been such a link.
     pub fn distrusts(&self, dest: NodeId, link: LinkId) -> bool {
-        self.routes.distrusts(dest, link)
+        self.vector.distrusts(dest, link)
     }
 
     pub fn map(&self) -> MapSnapshot {
@@ -87,10 +87,10 @@ impl Router {
     /// Describes the route to `dest` and its alternatives. It is `None` if no neighbour announces the
     /// destination.
     pub fn route_view(&self, now: Time, dest: NodeId) -> Option<RouteView> {
-        let mut candidates: Vec<_> = self.routes.candidates(dest).collect();
+        let mut candidates: Vec<_> = self.vector.candidates(dest).collect();
         candidates.sort_unstable();
         let (next_hop, present) = (self.table().next_hop(dest), self.metric(dest));
-        let held_for = self.routes.held_for(now, dest);
+        let held_for = self.vector.held_for(now, dest);
         let views = candidates.iter().map(|candidate| {
             let standing = match () {
                 () if next_hop == Some(candidate.link) => Standing::InUse,
@@ -123,6 +123,6 @@ impl Router {
     }
 
     pub fn counters(&self) -> &Counters {
-        &self.routes.counters
+        &self.vector.counters
     }
 }

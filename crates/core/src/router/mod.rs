@@ -6,6 +6,7 @@ mod detours;
 mod errands;
 #[cfg(feature = "sabotage")]
 mod exposed;
+mod gate;
 mod inspect;
 mod receive;
 mod restarts;
@@ -18,15 +19,15 @@ use std::collections::BTreeSet;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::gate::Gate;
 use self::rotation::Rotation;
 use self::traffic::Traffic;
 use crate::census::CensusAgent;
-use crate::gate::Gate;
 use crate::link::{
     Allowances, Asked, Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, Messages, TICK, Uplinks, Written,
 };
 use crate::node::Scratch;
-use crate::routes::Routes;
+use crate::vector::Vector;
 use crate::{
     DownReason, Edition, Event, Law, LinkId, MAX_NAME, MAX_PREFIXES, Meter, NodeId, Rate, Record, Span, Time,
 };
@@ -47,7 +48,7 @@ pub struct Router {
     links_in_use: usize,
     uplinks: Uplinks,
     allowances: Allowances,
-    routes: Routes,
+    vector: Vector,
     traffic: Traffic,
     scratch: Scratch,
     census: CensusAgent,
@@ -109,7 +110,7 @@ impl Router {
             links_in_use: 0,
             uplinks: Uplinks::default(),
             allowances: Allowances::default(),
-            routes: Routes::new(id, law),
+            vector: Vector::new(id, law),
             traffic: Traffic::default(),
             scratch: Scratch::default(),
             census: CensusAgent::default(),
@@ -180,10 +181,10 @@ impl Router {
         let gap = has_gap.then(|| self.links.iter().position(Option::is_none)).flatten();
         let index = gap.unwrap_or_else(|| {
             self.links.push(None);
-            self.routes.widen();
+            self.vector.widen();
             self.links.len() - 1
         });
-        self.links[index] = Some(Link::new(now, self.nonce(), capacity, self.routes.law.rival_cost()));
+        self.links[index] = Some(Link::new(now, self.nonce(), capacity, self.vector.law.rival_cost()));
         self.links_in_use += 1;
         self.stir();
         LinkId(u16::try_from(index).expect("a node has fewer than 65,536 links"))
@@ -206,7 +207,7 @@ impl Router {
         self.gate.dead.remove(&link);
         self.links_in_use -= usize::from(self.links.get_mut(link.index()).and_then(Option::take).is_some());
         // No route may name the link by the time that its number is used again.
-        self.routes.choose(now);
+        self.vector.choose(now);
     }
 
     /// Sets whether the link's interface can carry packets. A new link is assumed to. Call it too when a handshake
@@ -234,8 +235,8 @@ impl Router {
             record.name.len() <= MAX_NAME && record.prefixes.len() <= MAX_PREFIXES,
             "the record is too large"
         );
-        if self.routes.record(self.routes.me()) != Some(&record) {
-            self.routes.set_own_record(now, record, Edition(self.rng.random_range(1..=u32::MAX)));
+        if self.vector.record(self.vector.me()) != Some(&record) {
+            self.vector.set_own_record(now, record, Edition(self.rng.random_range(1..=u32::MAX)));
             self.stir();
         }
     }
@@ -245,17 +246,17 @@ impl Router {
     /// # Panics
     /// If the node already relays, because its announcements would have to be retracted.
     pub fn refuse_transit(&mut self) {
-        assert!(!self.routes.table.transit, "the gate is open");
-        self.routes.never_transit = true;
+        assert!(!self.vector.table.transit, "the gate is open");
+        self.vector.never_transit = true;
     }
 
     /// Makes this node a last resort for transit, or ends that.
     pub fn set_drained(&mut self, now: Time, drained: bool) {
         let drained = drained || self.leaving.is_some();
         if std::mem::replace(&mut self.drained, drained) != drained {
-            self.routes.drain_penalty = self.drain_penalty();
+            self.vector.drain_penalty = self.drain_penalty();
             for link in self.link_ids() {
-                self.routes.open_window(now, link);
+                self.vector.open_window(now, link);
                 self.refresh_cost(now, link);
             }
             self.stir();
@@ -267,7 +268,7 @@ impl Router {
         if let Some(link) = self.link_mut(id).filter(|link| link.drained != drained) {
             link.drained = drained;
             link.want_hello(now);
-            self.routes.open_window(now, id);
+            self.vector.open_window(now, id);
             self.refresh_cost(now, id);
             self.stir();
         }
@@ -303,20 +304,20 @@ impl Router {
     /// Makes the messages that wait for the link due now. This is for a first table, while data is being held
     /// until the neighbour has it.
     pub fn hurry(&mut self, now: Time, link: LinkId) {
-        self.routes.hurry(now, link);
+        self.vector.hurry(now, link);
         self.stir();
     }
 
     /// The state to save for the next run to [`recall`](Self::recall), so that it need not ask for records or
     /// raise its seqno again.
     pub fn memento(&self) -> Vec<u8> {
-        self.routes.memento()
+        self.vector.memento()
     }
 
     /// Reads the last run's memento. Call it before any link is up. A later call with an empty memento frees
     /// the records that were not used.
     pub fn recall(&mut self, memento: &[u8]) {
-        self.routes.recall(memento);
+        self.vector.recall(memento);
     }
 
     /// Whether the node has closed its links, and `poll_transmit` has given the packets that tell the
@@ -340,11 +341,11 @@ impl Router {
             DownReason::Unacknowledged => Time(0),
             DownReason::Paused | DownReason::Closed => now,
         };
-        self.routes.link_down(id, since);
+        self.vector.link_down(id, since);
         self.traffic.ingress.cx.map.link_down(id);
         self.census.link_down(id, epoch.port.neighbour);
-        self.routes.counters.link_downs += 1;
-        self.routes.events.push_back(Event::LinkDown { link: id, neighbour: epoch.port.neighbour, reason });
+        self.vector.counters.link_downs += 1;
+        self.vector.events.push_back(Event::LinkDown { link: id, neighbour: epoch.port.neighbour, reason });
         // The restart gate closes when the node has no link left that kept it in touch with the network.
         // After a stall, greetings that waited in the socket may begin new epochs before the old ones are
         // seen to end. Such a new epoch is no proof of unbroken contact, so it is ended too.
@@ -355,8 +356,8 @@ impl Router {
         if !self.links.iter().rev().flatten().any(|link| link.epoch.as_ref().is_some_and(lasts)) {
             self.link_ids().for_each(|other| self.end_epoch(now, other, DownReason::Paused));
             self.gate = Gate::default();
-            if self.routes.table.transit {
-                self.routes.set_transit(now, false);
+            if self.vector.table.transit {
+                self.vector.set_transit(now, false);
             }
         }
         self.stir();
@@ -372,42 +373,42 @@ impl Router {
         if now < self.send_due {
             return None;
         }
-        let me = (self.routes.me(), self.routes.capabilities(), self.asked_grace(now));
-        let Self { links, routes, census, rotation, allowances, quiet_until, .. } = self;
+        let me = (self.vector.me(), self.vector.capabilities(), self.asked_grace(now));
+        let Self { links, vector, census, rotation, allowances, quiet_until, .. } = self;
         quiet_until.resize(links.len(), Time(0));
         self.send_due = loop {
             let id = match rotation.turn(now, links.len()) {
                 Ok(index) => LinkId(index as u16),
                 Err(next_round) => break next_round,
             };
-            let quiet = quiet_until[id.index()].min(routes.messages_due(id)).min(routes.checks_due(id));
+            let quiet = quiet_until[id.index()].min(vector.messages_due(id)).min(vector.checks_due(id));
             if quiet > now && !census.has_messages(id) {
                 rotation.pass(quiet);
                 debug_assert!(
                     links[id.index()].iter().all(|link| link.due(Time::NEVER, false, allowances) > now)
                 );
             } else if let Some(link) = &mut links[id.index()] {
-                let awaited = routes.are_messages_awaited(id);
+                let awaited = vector.are_messages_awaited(id);
                 let [spare, spare_packet] =
                     link.epoch.as_ref().map_or([Time::NEVER; 2], |epoch| epoch.sender.spare_at());
                 let census_due = if census.has_messages(id) { spare_packet } else { Time::NEVER };
-                let checks_due = routes.checks_due(id).max(spare).min(census_due);
-                let due = link.due(routes.messages_due(id).min(checks_due), awaited, allowances);
+                let checks_due = vector.checks_due(id).max(spare).min(census_due);
+                let due = link.due(vector.messages_due(id).min(checks_due), awaited, allowances);
                 quiet_until[id.index()] = due;
                 if due <= now {
                     let messages = || {
-                        let can_wait = routes.can_messages_wait(id) && !census.has_messages(id);
-                        let mut bytes = routes.take_messages(now, id, spare <= now, |it| census.fill(id, it));
+                        let can_wait = vector.can_messages_wait(id) && !census.has_messages(id);
+                        let mut bytes = vector.take_messages(now, id, spare <= now, |it| census.fill(id, it));
                         if census_due <= now {
                             census.fill(id, &mut bytes);
                         }
                         Messages { bytes, can_wait }
                     };
                     let written = link.transmit(now, me, (id, meter), (awaited, messages), allowances, out);
-                    routes.counters.retransmissions += u64::from(written == Written::Retransmission);
-                    routes.counters.padding_sent += u64::from(written == Written::Padding);
-                    routes.counters.control_packets_sent += 1;
-                    routes.counters.control_bytes_sent += out.len() as u64;
+                    vector.counters.retransmissions += u64::from(written == Written::Retransmission);
+                    vector.counters.padding_sent += u64::from(written == Written::Padding);
+                    vector.counters.control_packets_sent += 1;
+                    vector.counters.control_bytes_sent += out.len() as u64;
                     rotation.sent();
                     return Some(id);
                 }
@@ -420,16 +421,16 @@ impl Router {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        if self.routes.events.is_empty() {
+        if self.vector.events.is_empty() {
             // The start brings two events for each node in the network.
-            self.routes.events.shrink_to(64);
+            self.vector.events.shrink_to(64);
         }
-        self.routes.events.pop_front()
+        self.vector.events.pop_front()
     }
 
     /// When `advance` is next needed. It may lie in the past.
     pub fn deadline(&self) -> Time {
-        if self.routes.has_choices_due() || !self.scratch.inbox.is_empty() {
+        if self.vector.has_choices_due() || !self.scratch.inbox.is_empty() {
             Time(0)
         } else {
             self.next_tick.min(self.send_due).min(self.traffic.deadline()).min(self.census.deadline())
@@ -439,16 +440,16 @@ impl Router {
     #[cfg(feature = "sabotage")]
     pub fn sabotage(&mut self, what: crate::Sabotage) {
         match what {
-            crate::Sabotage::Trail => self.routes.table.ignore_trail = true,
-            crate::Sabotage::Feasibility => self.routes.ignore_feasibility = true,
+            crate::Sabotage::Trail => self.vector.table.ignore_trail = true,
+            crate::Sabotage::Feasibility => self.vector.ignore_feasibility = true,
             crate::Sabotage::RestartGate => self.ignore_gate = true,
-            crate::Sabotage::Hold => self.routes.law.hold = Span::ZERO,
-            crate::Sabotage::Requests => self.routes.never_ask = true,
+            crate::Sabotage::Hold => self.vector.law.hold = Span::ZERO,
+            crate::Sabotage::Requests => self.vector.never_ask = true,
             crate::Sabotage::Delay => {
-                self.routes.law.cost = Some(|| Box::new(crate::sabotage::HopCount));
+                self.vector.law.cost = Some(|| Box::new(crate::types::sabotage::HopCount));
                 self.sabotage(crate::Sabotage::Shedding);
             }
-            crate::Sabotage::Shedding => self.routes.law.detours = false,
+            crate::Sabotage::Shedding => self.vector.law.detours = false,
         }
     }
 }

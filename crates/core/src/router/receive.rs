@@ -14,11 +14,11 @@ impl Router {
     /// Takes one control packet, or one packet of padding. A bad packet is counted and dropped.
     pub fn receive(&mut self, now: Time, id: LinkId, arrival: Arrival, datagram: &[u8]) {
         self.notice_stall(now);
-        self.routes.counters.control_packets_received += 1;
+        self.vector.counters.control_packets_received += 1;
         let padding = Padding::tag_of(datagram).map(|tag| Packet { tag: Some(tag), ..Packet::default() });
         let is_padding = padding.is_some();
         let Ok(packet) = padding.map_or_else(|| Packet::decode(datagram), Ok) else {
-            self.routes.counters.malformed += 1;
+            self.vector.counters.malformed += 1;
             return;
         };
         let arrival = Arrival { at: arrival.at.min(now), ..arrival };
@@ -27,12 +27,12 @@ impl Router {
         }
         let is_gate_waiting = self.is_gate_waiting();
         if is_gate_waiting {
-            self.gate.hear(now, id, self.routes.table.port(id).is_some());
+            self.gate.hear(now, id, self.vector.table.port(id).is_some());
         }
         self.disturb(id);
         let Some(link) = self.links.get_mut(id.index()).and_then(Option::as_mut) else { return };
         let Some(epoch) = link.epoch.as_mut().filter(|epoch| packet.tag == Some(epoch.port.inbound)) else {
-            self.routes.counters.stale += u64::from(packet.greeting.is_none());
+            self.vector.counters.stale += u64::from(packet.greeting.is_none());
             return;
         };
         epoch.confirmed = true;
@@ -51,7 +51,7 @@ impl Router {
         }
         epoch.padding_received = epoch.padding_received.wrapping_add(is_padding.into());
         if epoch.neighbour_drained != was_drained {
-            self.routes.open_window(now, id);
+            self.vector.open_window(now, id);
         }
         if packet.ping {
             epoch.liveness.beats_owed = (epoch.liveness.beats_owed + 1).min(MOST_BEATS_OWED);
@@ -72,7 +72,7 @@ impl Router {
             );
             self.read_stream(now, id);
         }
-        self.routes.counters.nonsense += u64::from(!sane);
+        self.vector.counters.nonsense += u64::from(!sane);
         if packet.hello.is_some_and(|hello| hello.deaf) {
             self.refresh_cost(now, id);
         }
@@ -85,13 +85,13 @@ impl Router {
     }
 
     fn greeted(&mut self, now: Time, id: LinkId, greeting: &Greeting, hello: &Hello, arrived: Time) {
-        if greeting.node == self.routes.me() {
-            return self.routes.raise_duplicate_alarm(now);
+        if greeting.node == self.vector.me() {
+            return self.vector.raise_duplicate_alarm(now);
         }
         if self.link_mut(id).is_some_and(|link| link.is_ended_by(greeting)) {
             self.end_epoch(now, id, DownReason::Ended);
             // Routes through the old epoch must be gone before a new one can begin.
-            self.routes.choose(now);
+            self.vector.choose(now);
         }
         let Some(link) = self.link_mut(id).filter(|link| link.carrier) else { return };
         if let (Greeted::EpochBegan, Some(epoch)) =
@@ -100,11 +100,11 @@ impl Router {
             // The first routes over the link must not be cheaper than its drain makes them.
             epoch.neighbour_drained = hello.drained;
             let (port, distance) = (epoch.port, epoch.cost.distance());
-            self.routes.choose(now);
+            self.vector.choose(now);
             let cost = self.cost(now, id);
-            self.routes.link_up(now, id, port, distance, cost);
-            self.routes.set_heard(id, false);
-            self.routes.events.push_back(Event::LinkUp { link: id, neighbour: port.neighbour });
+            self.vector.link_up(now, id, port, distance, cost);
+            self.vector.set_heard(id, false);
+            self.vector.events.push_back(Event::LinkUp { link: id, neighbour: port.neighbour });
         }
         self.stir();
     }
@@ -117,7 +117,7 @@ impl Router {
             self.gate.hear_segment(id);
             if Message::decode_all(&bytes, &mut messages).is_err() {
                 // What was skipped may have been a retraction, so nothing learned in this epoch can be trusted.
-                self.routes.counters.malformed += 1;
+                self.vector.counters.malformed += 1;
                 return self.end_epoch(now, id, DownReason::Closed);
             }
             for message in messages.drain(..) {
@@ -135,7 +135,7 @@ impl Router {
         let (rerouted, lost) = (std::mem::take(&mut self.rerouted), std::mem::take(&mut self.reported_lost));
         let suspected = std::mem::take(&mut self.suspected);
         for id in self.link_ids() {
-            let Some(Port { neighbour, .. }) = self.routes.table.port(id) else { continue };
+            let Some(Port { neighbour, .. }) = self.vector.table.port(id) else { continue };
             // The neighbour that told us may turn to us next, and the fault may be at this node's provider.
             if rerouted.contains(&neighbour)
                 && let Some(link) = self.link_mut(id)
@@ -144,11 +144,11 @@ impl Router {
             }
             // It may have died, so it is pinged. Otherwise routes would try the gateways of a dead site one after another.
             let is_beside = || {
-                !self.routes.is_late
+                !self.vector.is_late
                     && lost
                         .iter()
                         .chain(&suspected)
-                        .any(|&it| it != neighbour && self.routes.leads_beside(id, it))
+                        .any(|&it| it != neighbour && self.vector.leads_beside(id, it))
             };
             if (lost.contains(&neighbour) || is_beside())
                 && let Some(epoch) = self.links[id.index()].as_mut().and_then(|link| link.epoch.as_mut())
@@ -161,7 +161,7 @@ impl Router {
     }
 
     fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
-        let Self { routes, links, traffic, scratch, .. } = self;
+        let Self { vector, links, traffic, scratch, .. } = self;
         match message {
             Message::Update(update) | Message::Scoped(Scope::Member(_), update) => {
                 if update.after_failure && update.settle > Span::ZERO && update.metric.is_finite() {
@@ -169,34 +169,34 @@ impl Router {
                 }
                 match message {
                     Message::Scoped(scope, _) => {
-                        self.routes.hear_scoped(now, id, written, Some(scope), update)
+                        self.vector.hear_scoped(now, id, written, Some(scope), update)
                     }
-                    _ => self.routes.hear(now, id, written, update),
+                    _ => self.vector.hear(now, id, written, update),
                 }
             }
-            Message::Scoped(scope, update) => routes.hear_scoped(now, id, written, Some(scope), update),
+            Message::Scoped(scope, update) => vector.hear_scoped(now, id, written, Some(scope), update),
             Message::Request(request) => {
-                routes.hear_request(now, id, request);
+                vector.hear_request(now, id, request);
                 if request.repair && request.relays == 0 {
                     self.reported_lost.insert(request.dest);
                 }
             }
-            Message::GroupRequest(request) => routes.hear_group_request(now, id, request),
-            Message::Attachment(attachment) => routes.hear_attachment(now, id, attachment),
-            Message::WantMembers(want) => routes.hear_want_members(now, id, want),
-            Message::Members(members) => routes.hear_members(now, id, members),
-            Message::WantRecord(node) => routes.hear_want(now, id, node),
+            Message::GroupRequest(request) => vector.hear_group_request(now, id, request),
+            Message::Attachment(attachment) => vector.hear_attachment(now, id, attachment),
+            Message::WantMembers(want) => vector.hear_want_members(now, id, want),
+            Message::Members(members) => vector.hear_members(now, id, members),
+            Message::WantRecord(node) => vector.hear_want(now, id, node),
             Message::Record(part) => {
-                traffic.ingress.note_record(now, routes, part.node);
-                routes.hear_record(now, id, part);
+                traffic.ingress.note_record(now, vector, part.node);
+                vector.hear_record(now, id, part);
             }
-            Message::Clash { dest, hops } => routes.hear_clash(now, dest, hops),
+            Message::Clash { dest, hops } => vector.hear_clash(now, dest, hops),
             Message::Subscribe { node, digest } => {
-                traffic.ingress.cx.map.hear_subscription(now, routes, id, node, digest)
+                traffic.ingress.cx.map.hear_subscription(now, vector, id, node, digest)
             }
-            Message::Map(part) => traffic.ingress.cx.map.hear_part(routes, id, part),
+            Message::Map(part) => traffic.ingress.cx.map.hear_part(vector, id, part),
             Message::Probe(_) | Message::Notice(_) => scratch.inbox.push_back((Some(id), message)),
-            Message::Census(message) => self.census.hear(now, routes, *message),
+            Message::Census(message) => self.census.hear(now, vector, *message),
             Message::EndOfTable | Message::TrainReport(_) => {
                 let Some(link) = &mut links[id.index()] else { return };
                 let Some(epoch) = &mut link.epoch else { return };
@@ -204,7 +204,7 @@ impl Router {
                     Message::TrainReport(reach) => link.capacity.hear_report(now, reach),
                     _ => {
                         epoch.synced = true;
-                        routes.set_heard(id, true);
+                        vector.set_heard(id, true);
                     }
                 }
             }

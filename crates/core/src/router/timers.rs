@@ -5,7 +5,7 @@ use rand::RngExt;
 use smallvec::SmallVec;
 
 use super::Router;
-use crate::gate::Awaited;
+use super::gate::Awaited;
 use crate::link::{Grace, HELLO_INTERVAL, Link, MOST_PATIENCE, TICK};
 use crate::{Condition, DownReason, Event, LinkId, Meter, Metric, Span, Time};
 
@@ -34,17 +34,17 @@ impl Router {
         if ticking {
             self.tick(now, meter);
         }
-        self.traffic.ingress.cx.map.press(now, &mut self.routes);
-        let stirred = self.routes.has_choices_due()
-            || !self.routes.restless.is_empty()
+        self.traffic.ingress.cx.map.press(now, &mut self.vector);
+        let stirred = self.vector.has_choices_due()
+            || !self.vector.restless.is_empty()
             || !self.scratch.inbox.is_empty();
         if ticking || stirred || now >= self.traffic.deadline() {
-            self.routes.choose(now);
+            self.vector.choose(now);
             let (traffic, mut node) = self.traffic(now, meter);
             traffic.advance(&mut node);
             self.stir_messages();
         }
-        if std::mem::take(&mut self.routes.alarmed) {
+        if std::mem::take(&mut self.vector.alarmed) {
             // A repair may be about to use a resting link that the same failure has cut. A tick wakes them.
             if self.links.iter().flatten().any(Link::is_resting) {
                 self.next_tick = now;
@@ -56,7 +56,7 @@ impl Router {
             self.tend_census(now, meter);
         }
         if self.is_gate_waiting() && self.gate_may_open(now) {
-            self.routes.set_transit(now, true);
+            self.vector.set_transit(now, true);
             self.grace.end_start();
             self.stir();
         }
@@ -69,7 +69,7 @@ impl Router {
     }
 
     pub(super) fn is_gate_waiting(&self) -> bool {
-        !self.routes.table.transit && !self.routes.never_transit
+        !self.vector.table.transit && !self.vector.never_transit
     }
 
     fn gate_may_open(&self, now: Time) -> bool {
@@ -80,7 +80,7 @@ impl Router {
         let is_synced = |id: &LinkId| {
             self.links[id.index()].iter().any(|link| link.epoch.as_ref().is_some_and(|it| it.synced))
         };
-        let neighbour = |id| self.routes.table.port(id).map(|port| port.neighbour);
+        let neighbour = |id| self.vector.table.port(id).map(|port| port.neighbour);
         // A tunnel may lead to another node than it did in the last run.
         let stand_in = |id| {
             self.gate
@@ -136,7 +136,7 @@ impl Router {
             self.clock.tick(
                 now,
                 self.host_delay.host(now).lateness,
-                self.routes.me(),
+                self.vector.me(),
                 self.links.iter_mut().flatten().map(|link| &mut link.skew),
             );
             crate::link::share_bursts(&mut self.links);
@@ -147,17 +147,17 @@ impl Router {
             let neighbours: SmallVec<[_; 32]> = epochs.map(|epoch| epoch.neighbour_delay).collect();
             let take_bulk = || self.links.iter_mut().flatten().map(|link| link.capacity.take_bulk()).sum();
             if self.host_delay.sample(now, meter.waited(), neighbours.into_iter(), take_bulk) {
-                self.routes.events.push_back(Event::HostDelay(self.host_delay.charge()));
+                self.vector.events.push_back(Event::HostDelay(self.host_delay.charge()));
             }
         }
-        let news_for = if now < self.routes.settling_until { self.routes.size() } else { 0 };
+        let news_for = if now < self.vector.settling_until { self.vector.size() } else { 0 };
         self.grace.expect_work(self.host_delay.host(now).lateness, news_for);
-        self.routes.is_late = self.grace.is_late(now);
+        self.vector.is_late = self.grace.is_late(now);
         let mut watchful = self.is_gate_waiting() || self.leaving.is_some();
         let mut links_up = 0;
         for id in self.link_ids() {
             watchful |= self.tick_link(now, id, hello, links_up < LINKS_TO_TIME_HOST, meter);
-            links_up += usize::from(self.routes.table.port(id).is_some());
+            links_up += usize::from(self.vector.table.port(id).is_some());
         }
         if let Some(shape) = self.links.iter_mut().flatten().filter_map(Link::take_dark_shape).max() {
             self.links.iter_mut().flatten().for_each(|link| link.test_beside_failure(now, Some(shape)));
@@ -170,11 +170,11 @@ impl Router {
                 .flatten()
                 .filter_map(|link| Some(link.epoch.as_ref()?.sender.oldest()))
                 .min();
-            self.routes.sweep(now, oldest.unwrap_or(now).min(now));
+            self.vector.sweep(now, oldest.unwrap_or(now).min(now));
         }
         let (traffic, mut node) = self.traffic(now, meter);
         traffic.tick(&mut node, hello);
-        watchful |= traffic.admission.is_watchful();
+        watchful |= traffic.owner.is_watchful();
         self.tick_leaving(now, meter);
         self.next_tick = self.next_hello.min(now + if watchful { TICK } else { (HELLO_INTERVAL + TICK) / 2 });
         self.stir();
@@ -196,7 +196,7 @@ impl Router {
             link.capacity.count(now, sent, || meter.queued(id));
         }
         let grace = self.grace.at(now).max(self.grace.lag(now));
-        link.tend_rest(now, hello, self.routes.link_window(now, id) > Span::ZERO, may_time_host);
+        link.tend_rest(now, hello, self.vector.link_window(now, id) > Span::ZERO, may_time_host);
         let Some(epoch) = &mut link.epoch else { return false };
         let rtt = epoch.delay.rtt();
         let (map, neighbour) = (&self.traffic.ingress.cx.map, epoch.port.neighbour);
@@ -211,10 +211,10 @@ impl Router {
             return true;
         }
         let (watchful, is_grave) = (epoch.liveness.is_watchful(now), epoch.liveness.is_grave(now));
-        self.routes.set_just_heard(id, watchful && now - epoch.liveness.last_heard() < TICK * 3 / 2);
+        self.vector.set_just_heard(id, watchful && now - epoch.liveness.last_heard() < TICK * 3 / 2);
         self.refresh_cost(now, id);
-        if self.routes.is_suspect(id) {
-            meter.senders(id).iter().for_each(|sender| self.routes.endanger(sender.dest, id, is_grave));
+        if self.vector.is_suspect(id) {
+            meter.senders(id).iter().for_each(|sender| self.vector.endanger(sender.dest, id, is_grave));
         }
         watchful
     }
@@ -228,24 +228,24 @@ impl Router {
         let host = self.host_delay.host(now);
         let Some(review) = self.link_mut(id).and_then(|link| link.review(now, host)) else { return };
         if let Some(since) = review.changed_at {
-            self.routes.open_window(since, id);
+            self.vector.open_window(since, id);
         }
         if let Some(condition) = review.new_condition {
-            self.routes.counters.link_suspensions += u64::from(condition == Condition::Suspended);
-            self.routes.events.push_back(Event::Link { link: id, condition });
+            self.vector.counters.link_suspensions += u64::from(condition == Condition::Suspended);
+            self.vector.events.push_back(Event::Link { link: id, condition });
             let synced = self.link_mut(id).and_then(|link| link.epoch.as_ref()).is_some_and(|it| it.synced);
-            self.routes.set_heard(id, synced && condition != Condition::Suspended);
+            self.vector.set_heard(id, synced && condition != Condition::Suspended);
         }
         let cost = self.cost(now, id);
         if let Some(link @ Link { epoch: Some(epoch), .. }) = &self.links[id.index()] {
             let distance = epoch.cost.distance();
-            self.routes.set_fits(id, link.fits());
-            self.routes.set_way_back(now, id, link.skew().unwrap_or(0), link.surcharge(now));
-            self.routes.set_cost(id, distance, cost);
-            if review.suspect && !self.routes.is_suspect(id) {
+            self.vector.set_fits(id, link.fits());
+            self.vector.set_way_back(now, id, link.skew().unwrap_or(0), link.surcharge(now));
+            self.vector.set_cost(id, distance, cost);
+            if review.suspect && !self.vector.is_suspect(id) {
                 self.suspected.push(epoch.port.neighbour);
             }
-            self.routes.set_suspect(id, review.suspect);
+            self.vector.set_suspect(id, review.suspect);
         }
     }
 

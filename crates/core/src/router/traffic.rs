@@ -1,11 +1,11 @@
 //! Joins admission, the ingress and the vector's optional changes, and hands each its probes and notices.
 
-use crate::admission::Admission;
+use crate::ingress::reroute::Rerouter;
 use crate::ingress::{Ingress, answer_copy_poll, answer_poll};
 use crate::map::Tunnel;
 use crate::node::Node;
-use crate::reroute::Rerouter;
-use crate::routes::Lane;
+use crate::owner::Owner;
+use crate::vector::Lane;
 use crate::wire::{Body, Elasticity, MAX_HOPS, Message, Notice, Poll, Probe, Purpose, Receipt};
 use crate::{LinkId, Time};
 
@@ -15,31 +15,31 @@ pub(super) const LEISURELY_HOPS: u8 = 6;
 /// The parts of a router that decide by the traffic's load.
 #[derive(Clone, Default)]
 pub(super) struct Traffic {
-    pub admission: Admission,
+    pub owner: Owner,
     pub ingress: Ingress,
     rerouter: Rerouter,
 }
 
 impl Traffic {
     pub fn deadline(&self) -> Time {
-        self.admission.deadline().min(self.ingress.deadline()).min(self.rerouter.deadline())
+        self.owner.deadline().min(self.ingress.deadline()).min(self.rerouter.deadline())
     }
 
     pub fn tick(&mut self, node: &mut Node<'_>, hello: bool) {
-        self.admission.tick(node);
+        self.owner.tick(node);
         if hello {
-            self.admission.forget_watchers(node.now);
+            self.owner.forget_watchers(node.now);
             self.ingress.cx.map.want_destinations(node);
             self.ingress.cx.map.note_traits(node);
-            self.ingress.cx.map.tend(node.now, node.routes);
+            self.ingress.cx.map.tend(node.now, node.vector);
             self.ingress.tick(node);
-            node.routes.flush(node.now);
+            node.vector.flush(node.now);
         }
     }
 
     /// Handles all the probes and notices that wait, and runs the auctions and timers that are due.
     pub fn advance(&mut self, node: &mut Node<'_>) {
-        self.admission.report_failures(node);
+        self.owner.report_failures(node);
         loop {
             if let Some((from, message)) = node.scratch.inbox.pop_front() {
                 match message {
@@ -47,8 +47,8 @@ impl Traffic {
                     Message::Notice(notice) => self.hear_notice(node, from, *notice),
                     _ => {}
                 }
-            } else if self.admission.deadline() <= node.now {
-                self.admission.hold_auctions(node);
+            } else if self.owner.deadline() <= node.now {
+                self.owner.hold_auctions(node);
             } else if !self.rerouter.tend_next(node, &mut self.ingress) && !self.ingress.tend_next(node) {
                 return;
             }
@@ -58,7 +58,7 @@ impl Traffic {
     fn hear_probe(&mut self, node: &mut Node<'_>, from: Option<LinkId>, mut probe: Probe) {
         match (from, probe.homeward) {
             (None, true) if probe.ingress == node.me() => self.ingress.hear_probe(node, &probe),
-            (Some(_), true) => self.admission.pass_back(node, probe),
+            (Some(_), true) => self.owner.pass_back(node, probe),
             (_, false)
                 if probe.back.len() + usize::from(from.is_some()) == probe.hops.len()
                     && probe.hops.len() < MAX_HOPS =>
@@ -68,19 +68,19 @@ impl Traffic {
                     self.ingress.cx.map.need_traits();
                 }
                 probe.back.extend(from);
-                self.admission.pass(node, probe);
+                self.owner.pass(node, probe);
             }
-            _ => node.routes.counters.nonsense += 1,
+            _ => node.vector.counters.nonsense += 1,
         }
     }
 
     fn hear_notice(&mut self, node: &mut Node<'_>, arrived_by: Option<LinkId>, mut notice: Notice) {
         let Notice { from, to, hops_left, .. } = notice;
         if to != node.me() {
-            let may_send = hops_left > 0 && (node.routes.table.transit || arrived_by.is_none());
+            let may_send = hops_left > 0 && (node.vector.table.transit || arrived_by.is_none());
             let link = match &mut notice.body {
                 Body::Report { back, .. } | Body::TurnedBack { back, .. } => back.pop(),
-                _ => node.routes.table.next_hop(to),
+                _ => node.vector.table.next_hop(to),
             };
             if let Some(link) = link.filter(|_| may_send) {
                 let hops_left = hops_left.min(MAX_HOPS as u8) - 1;
@@ -97,13 +97,13 @@ impl Traffic {
                 );
                 let is_question = matches!(notice.body, Body::Poll(_) | Body::CopyPoll);
                 let message = Message::Notice(Notice { hops_left, ..notice }.into());
-                if is_question && node.is_crowded(Lane::of(&message), link, node.routes.table.next_hop(from))
+                if is_question && node.is_crowded(Lane::of(&message), link, node.vector.table.next_hop(from))
                 {
-                    node.routes.counters.overflows += 1;
+                    node.vector.counters.overflows += 1;
                 } else if is_routine && hops_left >= MAX_HOPS as u8 - LEISURELY_HOPS {
-                    node.routes.post_with_hello(link, message);
+                    node.vector.post_with_hello(link, message);
                 } else {
-                    node.routes.post(node.now, link, message);
+                    node.vector.post(node.now, link, message);
                 }
             }
             return;
@@ -122,10 +122,8 @@ impl Traffic {
             }
             Body::CopyPoll => answer_copy_poll(node, from),
             Body::CopyCount(count) => self.ingress.hear_copy_count(node, from, count),
-            Body::Offer(offer) => self.admission.hear_offer(node, from, offer),
-            Body::Amend { link, dest, rate } => {
-                self.admission.complete_release(node, link, (from, dest), rate)
-            }
+            Body::Offer(offer) => self.owner.hear_offer(node, from, offer),
+            Body::Amend { link, dest, rate } => self.owner.complete_release(node, link, (from, dest), rate),
         }
     }
 }

@@ -194,7 +194,7 @@ impl Watch {
         blocks.truncate(Poll::MOST_BLOCKS);
         let is_needed =
             !streams.is_empty() || !blocks.is_empty() || !self.silences.is_empty() && self.is_urgent(now);
-        if !is_needed || node.routes.table.next_hop(dest).is_none() {
+        if !is_needed || node.vector.table.next_hop(dest).is_none() {
             return;
         }
         streams.sort_by_key(|it| self.accounts.get(&it.id).and_then(Account::polled));
@@ -276,7 +276,7 @@ impl Watch {
 
     fn trace_suspects(&mut self, node: &mut Node<'_>, probes: &mut Probes) {
         let suspects: BTreeSet<_> = self.suspicions().map(|it| it.0).collect();
-        let detours = node.routes.table.detours(self.dest).into_iter().flat_map(|it| &it.paths);
+        let detours = node.vector.table.detours(self.dest).into_iter().flat_map(|it| &it.paths);
         let vector = (PathId::VECTOR, Vec::new());
         let paths: Vec<_> =
             detours.chain([&vector]).filter(|it| suspects.contains(&it.0.label())).cloned().collect();

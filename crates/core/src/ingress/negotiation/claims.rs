@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::survey::Survey;
-use crate::admission::{self, GRANT_LASTS, has_jumped};
 use crate::ingress::bursts::holds_bursts;
 use crate::ingress::plan::Move;
 use crate::ingress::probes::{Probes, is_same, steps};
@@ -16,6 +15,7 @@ use crate::ingress::route::MOST_DETOURS;
 use crate::ingress::steps::{crosses, links};
 use crate::map::{Step, Tunnel, length};
 use crate::node::Node;
+use crate::owner::{self, GRANT_LASTS, has_jumped};
 use crate::wire::{Age, Claim, Elasticity, Hop, Probe, Purpose};
 use crate::{Flow, FlowId, Metric, Rate, Span, Time};
 
@@ -164,7 +164,7 @@ impl Claims {
         };
         self.secured.iter().for_each(|(it, _)| _ = admit(it));
         let (moves, surplus): (Vec<_>, Vec<_>) = moves.into_iter().partition(admit);
-        node.routes.counters.overflows += surplus.len() as u64;
+        node.vector.counters.overflows += surplus.len() as u64;
         let send = |batch: &[Move]| {
             let Move { flow, to, .. } = &batch[0];
             (
@@ -244,8 +244,7 @@ impl Claims {
                 None => self.refusals.add(unplanned.unwrap_or(reached), (elasticity, pressing), claim.least),
             }
             // A report's rates are rounded, so the room must show with a margin.
-            let has_room =
-                |hop: &Hop| admission::granted(&Hop { firm: hop.firm / ALIKE, ..*hop }, &claim) > 0.0;
+            let has_room = |hop: &Hop| owner::granted(&Hop { firm: hop.firm / ALIKE, ..*hop }, &claim) > 0.0;
             if claim.gain > 0.0 && unplanned.is_none() && probe.hops.last().is_some_and(has_room) {
                 self.refusals.deferred.get_or_insert(length(&to));
             }

@@ -34,9 +34,9 @@ use super::probes::is_same;
 use super::refusals::Refusals;
 use super::route::{NEXT_CALL, Route};
 use super::steps::links;
-use crate::admission::room::FILL;
 use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel, is_longer, length};
 use crate::node::Node;
+use crate::owner::room::FILL;
 use crate::wire::{Hop, Probe, Purpose, Release};
 use crate::{Flow, LinkId, Metric, PathId, Rate, Span, Time};
 
@@ -163,7 +163,7 @@ impl Negotiation {
             hasty: false,
             mended: None,
             survey: Survey::default(),
-            surveyed_metric: node.routes.metric(route.dest),
+            surveyed_metric: node.vector.metric(route.dest),
             reroute: None,
             offers: Offers::default(),
             claims: Claims::default(),
@@ -456,7 +456,7 @@ impl Negotiation {
         // since, it has left those tunnels and has no grant for them.
         self.claims.secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));
         // The vector may have found a far shorter path since the survey. A shortcut from its old one is then none.
-        let metric = node.routes.metric(route.dest);
+        let metric = node.vector.metric(route.dest);
         if is_longer(self.surveyed_metric, URGENT, metric) && !has_switched {
             let is_outdone = |it: &Move| it.flow.path == PathId::VECTOR && length(&it.to) >= metric;
             self.claims.secured.retain(|(it, _)| !it.relieves.is_empty() || !is_outdone(it));

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::claims::ROUNDING;
 use super::survey::Survey;
-use crate::admission::room::FILL;
 use crate::ingress::plan::{Move, Planner, Relief, is_bulk};
 use crate::ingress::probes::Reports;
 use crate::ingress::route::Route;
 use crate::map::Tunnel;
 use crate::node::Node;
+use crate::owner::room::FILL;
 use crate::wire::{Body, Elasticity, Hop, Lot, Offer, Release};
 use crate::{Flow, FlowId, NodeId, Rate};
 

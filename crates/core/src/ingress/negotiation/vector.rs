@@ -17,10 +17,10 @@ use crate::{LinkId, NodeId, PathId, Rate, Time};
 /// A sender counts with its bursts, even between two of them.
 pub(in crate::ingress) fn vector_rates(node: &mut Node<'_>, dest: NodeId) -> BTreeMap<NodeId, Rate> {
     let mut rates = BTreeMap::new();
-    let Some(link) = node.routes.table.next_hop(dest) else { return rates };
+    let Some(link) = node.vector.table.next_hop(dest) else { return rates };
     let (bursty, mut peaks) = (node.bursty_senders(link), BTreeMap::<_, Rate>::new());
     for sender in node.senders(link).iter().chain(bursty.iter()) {
-        if !sender.repair && sender.rate > 0.0 && node.routes.share_route(dest, sender.dest) {
+        if !sender.repair && sender.rate > 0.0 && node.vector.share_route(dest, sender.dest) {
             let peak = peaks.entry((sender.dest, sender.ingress, sender.priority)).or_default();
             *peak = peak.max(sender.rate);
         }

@@ -51,8 +51,8 @@ impl Ingress {
     /// The route has changed its next hop without a negotiation. If that has started its hold, it may need a
     /// [standby path](super::keep_standby).
     pub fn note_switch(&mut self, node: &mut Node<'_>, dest: NodeId) {
-        if node.routes.law.detours
-            && node.routes.hold_left(node.now, dest) == node.routes.law.hold
+        if node.vector.law.detours
+            && node.vector.hold_left(node.now, dest) == node.vector.law.hold
             && node.meter.protects()
         {
             self.with(node, dest, |_, _, _| {});

@@ -23,9 +23,9 @@ use super::negotiation::{MOVE_WITHIN, ROUNDING, fresh};
 use super::probes::{is_same, steps};
 use super::route::{Granted, Route};
 use super::steps::{crosses, links};
-use crate::admission::has_jumped;
 use crate::map::{RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
+use crate::owner::has_jumped;
 use crate::wire::{Body, Claim, Elasticity, Hop, Probe, Purpose};
 use crate::{CopyCount, Flow, Metric, NoSecondPath, NodeId, PathId, Rate, Span, Time};
 
@@ -171,7 +171,7 @@ impl Protector {
         if !steps.is_empty() && !is_same(steps, &self.first) {
             if !self.first.is_empty() {
                 (self.next_choice, self.stays_until) =
-                    (self.next_choice.min(now + SETTLES_IN), now + node.routes.law.hold);
+                    (self.next_choice.min(now + SETTLES_IN), now + node.vector.law.hold);
             }
             (self.attempt, self.evidence) = (None, Evidence::default());
         }
@@ -213,7 +213,7 @@ impl Protector {
         } else {
             held.min(SLOWEST_REFRESH)
         };
-        if !may_change && has_repair || !node.routes.metric(dest).is_finite() {
+        if !may_change && has_repair || !node.vector.metric(dest).is_finite() {
             return review.min(SLOWEST_REFRESH);
         }
         let path = &route.paths[&first];
@@ -305,7 +305,7 @@ impl Protector {
         // Some originals have just been moved to the path that was meant for the copies. Those stay where they are, or
         // take a standby that keeps off it if it can.
         let is_shared = |path: &[Step]| path.iter().any(|step| crosses(&self.overflow, step.tunnel));
-        if route.hold_left(node) == node.routes.law.hold
+        if route.hold_left(node) == node.vector.law.hold
             && is_shared(&pair[1].steps)
             && route
                 .second()
@@ -321,7 +321,7 @@ impl Protector {
             && route.second().is_some_and(|it| is_same(&it.path.steps, &pair[1].steps));
         if is_kept || route.begin_repair_change(node, pair.iter().any(is_back)) {
             if !is_same(&pair[0].steps, &self.first) {
-                (self.first, self.stays_until) = (pair[0].steps.clone(), now + node.routes.law.hold);
+                (self.first, self.stays_until) = (pair[0].steps.clone(), now + node.vector.law.hold);
             }
             route.change_repair(node, flows, pair, &mut cx.next_path);
             // A count that is read any sooner may be of packets that took the old paths.
@@ -395,7 +395,7 @@ impl Protector {
             self.next_choice = now;
         }
         if finding == Finding::CopiesDark && now >= self.condemned_until {
-            self.condemned_until = now + node.routes.law.hold;
+            self.condemned_until = now + node.vector.law.hold;
             route.condemn_second(now);
         }
     }
@@ -408,7 +408,7 @@ pub(super) fn keep_standby(node: &mut Node<'_>, cx: &mut Context, route: &mut Ro
     if held == Span::ZERO {
         return route.drop_standby(node);
     }
-    let is_wanted = held == node.routes.law.hold && route.second().is_none() && node.meter.protects();
+    let is_wanted = held == node.vector.law.hold && route.second().is_none() && node.meter.protects();
     if !is_wanted || !cx.protection.take_turn_for_standby(node.now) {
         return;
     }

@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use super::shared::Shared;
-use crate::admission::room::{FILL, REPAIR_FILL};
 use crate::ingress::plan::{elasticity, worth_taking};
 use crate::ingress::probes::{Reports, is_same};
 use crate::ingress::route::Faults;
@@ -14,6 +13,7 @@ use crate::ingress::steps::crosses;
 use crate::link::SHUNNED;
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
+use crate::owner::room::{FILL, REPAIR_FILL};
 use crate::wire::Elasticity;
 use crate::{Flow, Metric, NodeId, Rate};
 
@@ -112,7 +112,7 @@ pub(super) fn joint_elasticity(flows: &[Flow]) -> Elasticity {
 
 impl<'a> Chooser<'a> {
     fn site(&self, node: NodeId) -> Option<&'a str> {
-        self.node.routes.record(node)?.site.as_deref().filter(|site| !site.is_empty())
+        self.node.vector.record(node)?.site.as_deref().filter(|site| !site.is_empty())
     }
 
     fn fate(&'a self, path: &'a [Step]) -> Fate<'a> {

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use crate::map::{Step, Tunnel};
-use crate::routes::is_short;
+use crate::vector::is_short;
 use crate::{CopyCount, Span, Time};
 
 /// The share of the winnings that is staked on each interval in which both paths lose something.

@@ -5,11 +5,11 @@
 //! with the least sum of delay and tolls. A *toll* is a penalty for a nearly full tunnel.
 
 use super::{Path, Route, carried};
-use crate::admission::room::OVERFLOWING;
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::crosses;
 use crate::map::length;
 use crate::node::{Node, typical_rate};
+use crate::owner::room::OVERFLOWING;
 use crate::wire::Hop;
 use crate::{Flow, Metric, PathId, Rate, Span, Time};
 
@@ -99,7 +99,7 @@ impl Route {
     /// The paths that new flows may take, which always include the vector's. Each comes with whether a flow
     /// of the `typical` rate would overflow it.
     fn cheapest_first(&self, node: &Node<'_>, flows: &[Flow], typical: Rate) -> Vec<(PathId, bool)> {
-        let vector = node.routes.metric(self.dest);
+        let vector = node.vector.metric(self.dest);
         let cost = |(&id, path): (&PathId, &Path)| {
             let (mut overflow, mut tolls) = (0.0, 0.0);
             for hop in self.hops_with(path, flows, typical) {

@@ -61,7 +61,7 @@ impl Route {
 
     /// For how long the detour is offered to new flows after it last had one.
     pub(super) fn kept_unused(&self, node: &Node<'_>, path: &Path) -> Span {
-        let is_vital = is_longer(node.routes.metric(self.dest), URGENT, length(&path.steps));
+        let is_vital = is_longer(node.vector.metric(self.dest), URGENT, length(&path.steps));
         if self.calls.is_some() && is_vital { KEPT_FOR_CALLS } else { KEPT_UNUSED }
     }
 

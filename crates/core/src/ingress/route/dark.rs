@@ -15,7 +15,7 @@ use crate::ingress::steps::{crosses, keeps_tenants_apart, nodes};
 use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
-use crate::routes::spans_last_resort;
+use crate::vector::spans_last_resort;
 use crate::{Cause, Event, Flow, FlowKind, Metric, PathId, Span, Time};
 
 /// A route leaves at most this many dark paths within one hold. If all are dark, the fault is hardly theirs.
@@ -71,7 +71,7 @@ impl Route {
             victims.extend(same.victims);
         }
         if self.faults.known.len() >= MOST_FAULTS {
-            if now - self.faults.known[0].found < node.routes.law.hold {
+            if now - self.faults.known[0].found < node.vector.law.hold {
                 return false;
             }
             self.faults.known.remove(0);
@@ -124,7 +124,7 @@ impl Route {
             now;
         self.paths.retain(|&id, _| id != from || !drops_detour);
         self.moved.extend(flows.iter().map(|flow| (flow.id, (to, now))));
-        node.routes.report_change(Event::Detour { dest, cause: Cause::Repair, left, joined });
+        node.vector.report_change(Event::Detour { dest, cause: Cause::Repair, left, joined });
         self.faults.next_escape = now + ESCAPE_GAP;
         self.end_hold(node);
         self.rank_for_births(node);
@@ -223,7 +223,7 @@ impl Route {
             }
             let is_known = now - fault.mapped > KEPT_UNMAPPED
                 || suspects.any(|step| graph.holes.contains_key(&step.tunnel));
-            let kept = if fault.mended { node.routes.law.hold } else { KEPT_AT_MOST };
+            let kept = if fault.mended { node.vector.law.hold } else { KEPT_AT_MOST };
             now - fault.needed < KEPT_IDLE && now - fault.found < kept && !is_known
         });
         test.take_if(|Test { witness, .. }| {

@@ -8,13 +8,13 @@
 //! before the vector has found that way, so it is kept, and acted on then.
 
 use super::{Path, Route, carried};
-use crate::admission::has_jumped;
 use crate::ingress::context::Context;
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::crosses;
 use crate::link::{FAILED, LAST_RESORT};
 use crate::map::Tunnel;
 use crate::node::Node;
+use crate::owner::has_jumped;
 use crate::wire::Hop;
 use crate::{Metric, NodeId, PathId, Span, Time};
 
@@ -36,7 +36,7 @@ impl Route {
     /// Keeps the report for the detours that cross a new last resort, and are not leaving it yet.
     pub(super) fn keep_report(&mut self, node: &Node<'_>, since: Time, tunnel: Tunnel, hop: &Hop) {
         // No path avoids this node's own drain.
-        let own = if tunnel.owner == node.me() { node.routes.drain_penalty } else { Metric::ZERO };
+        let own = if tunnel.owner == node.me() { node.vector.drain_penalty } else { Metric::ZERO };
         if hop.cost - own < LAST_RESORT || node.now >= since + hop.window {
             return;
         }

@@ -12,7 +12,7 @@ use crate::ingress::steps::crosses;
 use crate::link::FAILED;
 use crate::map::{Step, Tunnel};
 use crate::node::{Node, POLICER_WINDOW};
-use crate::routes::SETTLING;
+use crate::vector::SETTLING;
 use crate::wire::{Growth, Hop};
 use crate::{Flow, FlowId, PathId, Rate, Span, Time};
 
@@ -35,7 +35,7 @@ impl Route {
     /// What is left of the window in which flows may leave an overflow on the vector's path. It is zero if no
     /// flow has used that path.
     fn window(&self, node: &Node<'_>) -> Span {
-        let window = node.routes.spill_window(node.now, self.dest);
+        let window = node.vector.spill_window(node.now, self.dest);
         if self.bears(PathId::VECTOR, node.now + window) { window } else { Span::ZERO }
     }
 
@@ -62,7 +62,7 @@ impl Route {
     }
 
     pub fn hold_left(&self, node: &Node<'_>) -> Span {
-        node.routes.hold_left(node.now, self.dest).max(self.hold.held_until - node.now)
+        node.vector.hold_left(node.now, self.dest).max(self.hold.held_until - node.now)
     }
 
     /// Whether the flow is on the vector's path, and the last probe found that this loses over half, or has a hole which
@@ -91,7 +91,7 @@ impl Route {
     /// Ends the hold, because a change of topology is about to move the route's flows.
     pub(super) fn end_hold(&mut self, node: &mut Node<'_>) {
         self.hold.held_until = Time(0);
-        node.routes.end_hold(self.dest);
+        node.vector.end_hold(self.dest);
     }
 
     /// Starts the hold for a change that could wait. Returns false if the route is already on hold.
@@ -99,25 +99,25 @@ impl Route {
     /// A free route starts none in its settling window. Lost traffic was placed in haste there, and putting that right
     /// takes several steps. Going round a suspect link is no change of topology, so its window does not count here.
     pub fn begin_shortcut(&self, node: &mut Node<'_>) -> bool {
-        let settling = self.window(node).min(node.routes.window(node.now, self.dest));
+        let settling = self.window(node).min(node.vector.window(node.now, self.dest));
         let is_correction = settling > LEAST_WINDOW && self.hold_left(node) == Span::ZERO;
-        is_correction || node.now >= self.hold.held_until && node.routes.begin_hold(node.now, self.dest)
+        is_correction || node.now >= self.hold.held_until && node.vector.begin_hold(node.now, self.dest)
     }
 
     /// Updates the hold for a move off a full tunnel. Returns false if the hold forbids the move. `grown`
     /// says that the route's own new flows have filled the tunnel.
     pub fn begin_spill(&mut self, node: &mut Node<'_>, grown: bool) -> bool {
-        let settling = node.routes.window(node.now, self.dest);
+        let settling = node.vector.window(node.now, self.dest);
         if settling > Span::ZERO && self.bears(PathId::VECTOR, node.now + settling) {
-            node.routes.end_hold(self.dest);
+            node.vector.end_hold(self.dest);
         } else if grown || self.excused_for(node) > Span::ZERO {
             if !grown && self.excused_for(node) <= POLICER_WINDOW && self.hold_left(node) > Span::ZERO {
-                self.hold.retreated_until = node.now + node.routes.law.hold;
+                self.hold.retreated_until = node.now + node.vector.law.hold;
             }
-            node.routes.restart_hold(node.now, self.dest);
+            node.vector.restart_hold(node.now, self.dest);
         } else {
             if self.reported_window(node.now) > Span::ZERO {
-                self.hold.retreated_until = node.now + node.routes.law.hold;
+                self.hold.retreated_until = node.now + node.vector.law.hold;
             }
             return self.begin_shortcut(node);
         }
@@ -156,7 +156,7 @@ impl Route {
     ///
     /// The growth is given as zero until the load that the hold began with is known.
     pub fn growth(&self, node: &Node<'_>, flows: &[Flow], tunnel: Tunnel) -> Growth {
-        let age = node.routes.law.hold - self.hold_left(node);
+        let age = node.vector.law.hold - self.hold_left(node);
         let noted = node.now - self.hold.changed <= age + METERED_WITHIN && !self.hold.baseline_is_open;
         let crossing = self.paths.iter().filter(|(_, path)| crosses(&path.steps, tunnel));
         let rate = crossing
@@ -199,6 +199,6 @@ impl Route {
         let flows = node.flows(self.dest);
         self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&flows, id));
         (self.hold.changed, self.hold.baseline_is_open) = (node.now, true);
-        self.hold.held_until = node.now + node.routes.hold_left(node.now, self.dest);
+        self.hold.held_until = node.now + node.vector.hold_left(node.now, self.dest);
     }
 }

@@ -25,11 +25,11 @@ pub(super) use super::faults::Faults;
 use super::plan::Move;
 use super::probes::{Probes, is_same, steps};
 use super::steps::{crosses, links, nodes};
-use crate::admission::{FILL, has_jumped};
 use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
-use crate::routes::spans_last_resort;
+use crate::owner::{FILL, has_jumped};
+use crate::vector::spans_last_resort;
 use crate::wire::{Elasticity, Hop, Purpose};
 use crate::{
     Cause, DetourView, Detours, Event, Flow, FlowId, FlowKind, Metric, NodeId, PathId, Rate, Span, Time,
@@ -200,7 +200,7 @@ impl Route {
     }
 
     pub fn length_of(&self, node: &Node<'_>, id: PathId) -> Metric {
-        if id == PathId::VECTOR { node.routes.metric(self.dest) } else { length(&self.paths[&id].steps) }
+        if id == PathId::VECTOR { node.vector.metric(self.dest) } else { length(&self.paths[&id].steps) }
     }
 
     pub fn views(&self) -> Vec<DetourView> {
@@ -282,7 +282,7 @@ impl Route {
             path.confirmed = sent;
             bore = self.give_up_bypassed_relay(node);
             // While the route has a better next hop, news is spreading that may outdate the probe.
-            if node.routes.better(self.dest).is_none() {
+            if node.vector.better(self.dest).is_none() {
                 self.release_pins(node);
             }
         } else if whole && is_same(&path.steps, &seen) {
@@ -317,7 +317,7 @@ impl Route {
     /// packets. In a settling window, it is enough that the tunnel is a last resort that the vector's path
     /// avoids, or that its delay has jumped and makes the detour longer than that path. The report was made no earlier than `since`.
     pub fn hear_report(&mut self, node: &mut Node<'_>, since: Time, owner: NodeId, hop: &Hop) {
-        let (vector, tunnel) = (node.routes.metric(self.dest), Tunnel { owner, link: hop.link });
+        let (vector, tunnel) = (node.vector.metric(self.dest), Tunnel { owner, link: hop.link });
         self.hear_of_second(since, tunnel, hop);
         if self.awaits_destination(node, tunnel, hop) {
             return;
@@ -398,14 +398,14 @@ impl Route {
         if moved {
             // The vector's last surveyed path may be the very one that has failed. An empty path stands for the vector.
             let vector = &self.paths[&PathId::VECTOR].steps;
-            let is_current = vector.first().map(|it| it.tunnel.link) == node.routes.table.next_hop(self.dest);
+            let is_current = vector.first().map(|it| it.tunnel.link) == node.vector.table.next_hop(self.dest);
             let joined =
                 vec![Some(nodes(vector)).filter(|it| is_current && !left.contains(it)).unwrap_or_default()];
-            node.routes.report_change(Event::Detour { dest: self.dest, cause: Cause::Repair, left, joined });
+            node.vector.report_change(Event::Detour { dest: self.dest, cause: Cause::Repair, left, joined });
         }
         self.retain(node, |id, path| !failed(id, path));
         if moved {
-            node.routes.end_hold(self.dest);
+            node.vector.end_hold(self.dest);
             self.note_change(node);
         }
         moved
@@ -437,7 +437,7 @@ impl Route {
             test,
             protection,
         });
-        node.routes.set_detours(self.dest, detours);
+        node.vector.set_detours(self.dest, detours);
     }
 
     /// Carries out all these moves as one change. Each move comes with the reports in the probe that claimed its room.
@@ -466,7 +466,7 @@ impl Route {
                 );
                 id
             });
-            let stays_until = now + node.routes.hold_left(now, self.dest);
+            let stays_until = now + node.vector.hold_left(now, self.dest);
             self.moved.insert(it.flow.id, (id, stays_until));
             if let Some(path) = self.paths.get_mut(&id).filter(|_| pins) {
                 path.pinned_until = Some(stays_until);
@@ -481,7 +481,7 @@ impl Route {
             let spilled = moves.iter().any(|(it, _)| !it.relieves.is_empty());
             let (left, joined) = (left.into_iter().collect(), joined.into_iter().collect());
             let cause = if spilled { Cause::Spill } else { Cause::Better };
-            node.routes.report_change(Event::Detour { dest: self.dest, cause, left, joined });
+            node.vector.report_change(Event::Detour { dest: self.dest, cause, left, joined });
             self.rank_for_births(node);
             self.publish(node);
         }

@@ -8,8 +8,8 @@ use std::num::NonZeroU64;
 
 use super::birth::running_rate;
 use super::{Path, Route, carried};
-use crate::admission::room::FULL;
 use crate::node::Node;
+use crate::owner::room::FULL;
 use crate::wire::Hop;
 use crate::{Flow, PathId, Rate};
 

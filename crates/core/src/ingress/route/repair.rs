@@ -9,7 +9,6 @@
 
 use super::restart::may_stop;
 use super::{CONFIRMED_WITHIN, DOUBTED_AFTER, LONG, MOST_DETOURS, Path, Route, carried, narrowest, view};
-use crate::admission::has_jumped;
 use crate::ingress::context::URGENT;
 use crate::ingress::probes::{Probes, is_same, steps};
 use crate::ingress::protection::has_loss_price;
@@ -17,7 +16,8 @@ use crate::ingress::steps::{links, nodes};
 use crate::link::{LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, is_longer, length};
 use crate::node::Node;
-use crate::routes::{SETTLING, spans_last_resort};
+use crate::owner::has_jumped;
+use crate::vector::{SETTLING, spans_last_resort};
 use crate::wire::{Hop, Purpose};
 use crate::{Cause, Event, Flow, Metric, NoSecondPath, PathId, Protection, ProtectionView, Span, Time};
 
@@ -168,10 +168,10 @@ impl Route {
             // The originals have been given the room that the copies had, so those must ask again.
             self.second.take_if(|it| it.is_sole && !was_sole);
         }
-        self.second.iter_mut().for_each(|it| it.review_last_resort(node.routes.metric(self.dest)));
+        self.second.iter_mut().for_each(|it| it.review_last_resort(node.vector.metric(self.dest)));
         let is_apart = self.second().is_some_and(|it| !it.is_sole);
         self.first = busiest.or(self.first).filter(|&id| id != PathId::VECTOR && is_apart);
-        if node.routes.table.detours(self.dest).and_then(|it| it.protection.as_ref())
+        if node.vector.table.detours(self.dest).and_then(|it| it.protection.as_ref())
             != self.protection().as_ref()
         {
             self.publish(node);
@@ -231,7 +231,7 @@ impl Route {
     pub fn newborn_path(&self, node: &Node<'_>) -> &[Step] {
         let steps = self.paths.get(&self.newborn).map_or(&[][..], |path| &path.steps);
         let link = steps.first().map(|step| step.tunnel.link);
-        if self.newborn != PathId::VECTOR || link == node.routes.table.next_hop(self.dest) {
+        if self.newborn != PathId::VECTOR || link == node.vector.table.next_hop(self.dest) {
             steps
         } else {
             &[]
@@ -251,7 +251,7 @@ impl Route {
 
     /// Whether the destination is restarting, so that its tunnels come and go one by one.
     pub fn is_restarting(&self, node: &Node<'_>) -> bool {
-        let is_stopping = node.routes.record(self.dest).and_then(|it| it.roles).is_some_and(|it| it.stopping);
+        let is_stopping = node.vector.record(self.dest).and_then(|it| it.roles).is_some_and(|it| it.stopping);
         is_stopping || self.is_waiting()
     }
 
@@ -272,11 +272,11 @@ impl Route {
         let (seen, known) = (steps(node.me(), hops), second.path.steps.clone());
         let is_whole = length(&seen).is_finite() && is_same(&known, &seen);
         // A destination that is drained has made all its tunnels last resorts.
-        let relayed = hops.len() - usize::from(is_whole && may_stop(node.routes, self.dest));
+        let relayed = hops.len() - usize::from(is_whole && may_stop(node.vector, self.dest));
         if is_whole {
             (second.path.hops, second.path.confirmed) = (hops.to_vec(), sent);
             second.failed_length = length(&seen);
-            second.review_last_resort(node.routes.metric(self.dest));
+            second.review_last_resort(node.vector.metric(self.dest));
             second.failed.take_if(|failed| !second.is_last_resort && *failed < sent);
         }
         known
@@ -337,7 +337,7 @@ impl Route {
     /// The windows that other tunnels report do not count, since a burst of loss can open them.
     pub fn repair_excused_for(&self, node: &Node<'_>) -> Span {
         let failed = self.second().filter(|it| it.failed.is_some());
-        node.routes
+        node.vector
             .window(node.now, self.dest)
             .max(failed.map_or(Span::ZERO, |it| it.excused_until - node.now))
     }
@@ -348,7 +348,7 @@ impl Route {
         if self.repair_excused_for(node) > Span::ZERO || self.is_changing(node.now) {
             true
         } else if is_mended {
-            node.routes.restart_hold(node.now, self.dest);
+            node.vector.restart_hold(node.now, self.dest);
             true
         } else {
             self.begin_shortcut(node)
@@ -374,7 +374,7 @@ impl Route {
             }
         }
         let stays_for =
-            if is_same(from, &first.steps) { Span::ZERO } else { node.routes.hold_left(now, self.dest) };
+            if is_same(from, &first.steps) { Span::ZERO } else { node.vector.hold_left(now, self.dest) };
 
         let known = self.detours().find(|(_, path)| is_same(&path.steps, &first.steps)).map(|it| it.0);
         let id = known.unwrap_or_else(|| self.fresh_id(next_id));
@@ -393,7 +393,7 @@ impl Route {
         self.rank_for_births(node);
         self.publish(node);
         if !joined.is_empty() {
-            node.routes.report_change(Event::Detour { dest: self.dest, cause: Cause::Protect, left, joined });
+            node.vector.report_change(Event::Detour { dest: self.dest, cause: Cause::Protect, left, joined });
             self.note_change(node);
         }
     }

@@ -15,8 +15,8 @@ use crate::ingress::steps::{crosses, nodes};
 use crate::link::LAST_RESORT;
 use crate::map::{Step, Tunnel, length};
 use crate::node::Node;
-use crate::routes::Routes;
-use crate::routes::spans_last_resort;
+use crate::vector::Vector;
+use crate::vector::spans_last_resort;
 use crate::wire::{Hop, Purpose};
 use crate::{Cause, Event, FlowId, LinkId, Metric, NodeId, PathId, Span, Time};
 
@@ -73,7 +73,7 @@ impl SavedPath {
     }
 
     fn steps(&self, node: &Node<'_>) -> Vec<Step> {
-        let first = (self.link, self.neighbour, node.routes.cost(self.link).0);
+        let first = (self.link, self.neighbour, node.vector.cost(self.link).0);
         let hop = |(link, to, cost)| Hop { cost: Metric(cost), ..Hop::dead(to, link) };
         steps(node.me(), &[first].into_iter().chain(self.onward.clone()).map(hop).collect::<Vec<_>>())
     }
@@ -88,18 +88,18 @@ impl SavedPath {
 }
 
 /// A node that is about to stop says in its record that it is drained.
-pub(super) fn may_stop(routes: &Routes, node: NodeId) -> bool {
-    routes.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained)
+pub(super) fn may_stop(vector: &Vector, node: NodeId) -> bool {
+    vector.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained)
 }
 
-fn is_stopping(routes: &Routes, node: NodeId) -> bool {
-    routes.record(node).and_then(|it| it.roles).is_some_and(|it| it.stopping)
+fn is_stopping(vector: &Vector, node: NodeId) -> bool {
+    vector.record(node).and_then(|it| it.roles).is_some_and(|it| it.stopping)
 }
 
 impl Route {
     /// Call it before the destination's record is replaced. A quick restart is over before a far relay has reported it.
-    pub fn note_record(&mut self, now: Time, routes: &Routes) {
-        if may_stop(routes, self.dest) {
+    pub fn note_record(&mut self, now: Time, vector: &Vector) {
+        if may_stop(vector, self.dest) {
             self.absence.news_lags_until = now + LAGS_BY;
         }
     }
@@ -112,9 +112,9 @@ impl Route {
         let step = self.detours().flat_map(|(_, path)| &path.steps).find(|step| step.tunnel == tunnel);
         let Some(ends) = step.map(|step| [step.to, tunnel.owner]) else { return false };
         // The vector has left a relay that stops by now, unless there is no way round.
-        let vector = node.routes.metric(self.dest);
+        let vector = node.vector.metric(self.dest);
         let is_sole_relay = |&end: &NodeId| {
-            ![node.me(), self.dest].contains(&end) && vector >= LAST_RESORT && is_stopping(node.routes, end)
+            ![node.me(), self.dest].contains(&end) && vector >= LAST_RESORT && is_stopping(node.vector, end)
         };
         let ending: Vec<_> =
             self.detours().filter(|(_, path)| crosses(&path.steps, tunnel)).map(|(id, _)| id).collect();
@@ -125,7 +125,7 @@ impl Route {
             return false;
         }
         let is_excused =
-            is_relays || may_stop(node.routes, self.dest) || node.now < self.absence.news_lags_until;
+            is_relays || may_stop(node.vector, self.dest) || node.now < self.absence.news_lags_until;
         if is_excused && self.absence.paths.is_empty() {
             (self.absence.until, self.absence.relay) = (node.now + LAGS_BY, relay);
         }
@@ -161,7 +161,7 @@ impl Route {
         if absence.paths.is_empty() {
             return Time::NEVER;
         }
-        let is_routed = node.routes.metric(self.dest).is_finite();
+        let is_routed = node.vector.metric(self.dest).is_finite();
         if !is_routed {
             absence.until = node.now + LAGS_BY;
         }
@@ -208,14 +208,14 @@ impl Route {
         self.faults.known.extend(saved.iter().filter_map(|path| path.fault(node)));
         for path @ SavedPath { link, neighbour, flows, is_detour, is_second, dark, .. } in saved {
             if dark.is_some()
-                || node.routes.table.open_port(*link).is_none_or(|port| port.neighbour != *neighbour)
+                || node.vector.table.open_port(*link).is_none_or(|port| port.neighbour != *neighbour)
             {
                 continue;
             }
             let mut id = PathId::VECTOR;
-            if *is_detour || node.routes.table.next_hop(self.dest) != Some(*link) {
+            if *is_detour || node.vector.table.next_hop(self.dest) != Some(*link) {
                 let steps = path.steps(node);
-                if spans_last_resort(length(&steps) - node.routes.metric(self.dest)) {
+                if spans_last_resort(length(&steps) - node.vector.metric(self.dest)) {
                     continue;
                 }
                 id = self.fresh_id(next_id);
@@ -234,7 +234,7 @@ impl Route {
         self.absence.until = now + LAGS_BY;
         if !joined.is_empty() {
             let (dest, left) = (self.dest, vec![Vec::new()]);
-            node.routes.report_change(Event::Detour { dest, cause: Cause::Settle, left, joined });
+            node.vector.report_change(Event::Detour { dest, cause: Cause::Settle, left, joined });
             if !self.faults.is_empty() {
                 self.rank_for_births(node);
             }

@@ -5,8 +5,8 @@
 //! with the number of routes, so it stands in for the probe.
 
 use super::Route;
-use crate::admission::has_jumped;
 use crate::map::Graph;
+use crate::owner::has_jumped;
 use crate::{PathId, Time};
 
 impl Route {

@@ -25,7 +25,7 @@ mod subscriptions;
 pub(super) use self::state::{Group, Groups, Membership};
 pub(super) use self::subscriptions::Subscriptions;
 use super::slots::Slot;
-use super::{Routes, SETTLING, Urgency};
+use super::{SETTLING, Urgency, Vector};
 use crate::wire::Scope;
 use crate::{Capabilities, Cause, Label, LinkId, Metric, NodeId, Span, Time};
 
@@ -50,7 +50,7 @@ fn is_sound(cost: Metric) -> bool {
     cost.without_shunning() < Metric(50_000)
 }
 
-impl Routes {
+impl Vector {
     fn group_mut(&mut self, group: NodeId) -> &mut Group {
         self.groups.all.get_mut(&group).expect("the group has a slot")
     }

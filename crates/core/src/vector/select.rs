@@ -3,7 +3,7 @@
 use super::dest::{Dest, bit};
 use super::margins::{could_contend, dead_band, least_gain, margin, spans_last_resort};
 use super::slots::Slot;
-use super::{Routes, SETTLING, Urgency};
+use super::{SETTLING, Urgency, Vector};
 use crate::link::FAILED;
 use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Span, Time};
 
@@ -22,7 +22,7 @@ const STALE: Span = Span::secs(2);
 /// move, so a return that can wait does so for this much beyond the hold.
 const ONE_MOVE: Span = Span::secs(1);
 
-impl Routes {
+impl Vector {
     fn candidate_at(&self, slot: Slot, link: LinkId) -> Option<Candidate> {
         let heard = self.row(slot).get(link.index())?;
         let metric = self.metric_by(slot, link);
@@ -388,21 +388,21 @@ mod tests {
     #[test]
     fn only_a_leaf_replaces_a_retracted_route_with_an_unfeasible_one_at_once() {
         for is_leaf in [false, true] {
-            let (mut routes, now, dest) = (Routes::new(NodeId(1), Law::NEAP), Time(1), NodeId(9));
-            routes.never_transit = is_leaf;
+            let (mut vector, now, dest) = (Vector::new(NodeId(1), Law::NEAP), Time(1), NodeId(9));
+            vector.never_transit = is_leaf;
             for link in 0..2 {
                 let (tag, capabilities) = (EpochTag(1), Capabilities::OURS);
                 let port = Port { neighbour: NodeId(2 + link), inbound: tag, outbound: tag, capabilities };
-                routes.widen();
-                routes.link_up(now, LinkId(link), port, Metric(10), Metric(10));
+                vector.widen();
+                vector.link_up(now, LinkId(link), port, Metric(10), Metric(10));
             }
             for (link, metric, rank) in [(0, Metric(5), 5), (1, Metric(500), 500), (0, Metric::INFINITE, 5)] {
                 let (label, settle) = (Label::new(0, rank), Span::ZERO);
                 let update = Update { dest, metric, label, settle, after_failure: false, edition: None };
-                routes.hear(now, LinkId(link), now, update);
-                routes.choose(now);
+                vector.hear(now, LinkId(link), now, update);
+                vector.choose(now);
             }
-            assert_eq!(routes.table.next_hop(dest), is_leaf.then_some(LinkId(1)));
+            assert_eq!(vector.table.next_hop(dest), is_leaf.then_some(LinkId(1)));
         }
     }
 }

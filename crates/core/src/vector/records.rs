@@ -10,7 +10,7 @@ use ipnet::IpNet;
 
 use super::dest::Dest;
 use super::slots::Slot;
-use super::{Routes, Urgency};
+use super::{Urgency, Vector};
 use crate::wire::{Message, RecordPart};
 use crate::{
     Edition, Event, LinkId, MAX_FOREIGN_PREFIXES, MAX_PREFIXES, MAX_WITHDRAWN, NodeId, Record, Time,
@@ -55,7 +55,7 @@ impl Dest {
     }
 }
 
-impl Routes {
+impl Vector {
     pub fn record(&self, node: NodeId) -> Option<&Record> {
         self.dests[self.slot(node)?].record()
     }

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::dest::Pending;
 use super::slots::Slot;
-use super::{Routes, SETTLING, Urgency};
+use super::{SETTLING, Urgency, Vector};
 use crate::wire::Request;
 use crate::{Label, LinkId, NodeId, Span, Time};
 
@@ -31,7 +31,7 @@ const LONG_LINK: Span = Span::millis(100);
 const TURNED: u8 = 2;
 const SLOW_TURN: Span = Span::millis(100);
 
-impl Routes {
+impl Vector {
     /// Asks the link's neighbour to make its route to `dest` feasible for this node, unless it already is.
     pub fn ask_to_use(&mut self, now: Time, dest: NodeId, link: LinkId, urgency: Urgency) {
         self.way(dest).into_iter().for_each(|slot| self.ask_to_use_at(now, slot, link, urgency));

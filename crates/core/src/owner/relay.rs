@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use super::account::Account;
 use super::queues::{queues, repair_rate};
 use super::room::{FILL, REPAIR_FILL};
-use super::{Admission, Newcomer, Watchers};
+use super::{Newcomer, Owner, Watchers};
 use crate::node::Node;
-use crate::routes::Lane;
+use crate::vector::Lane;
 use crate::wire::{Age, Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
 use crate::{Capabilities, LinkId, Metric, NodeId, Rate, Span, Time};
 
@@ -33,13 +33,13 @@ pub(crate) fn has_jumped(old: Metric, new: Metric) -> bool {
     new > old + old + Metric(2_000)
 }
 
-impl Admission {
+impl Owner {
     /// Handles a probe on its way out, which has arrived at this node or starts here.
     pub fn pass(&mut self, node: &mut Node<'_>, mut probe: Probe) {
         let relaying = !probe.hops.is_empty();
         let by_vector = probe.ahead.is_empty();
-        let link = probe.ahead.pop().or_else(|| node.routes.table.next_hop(probe.dest));
-        let table = &node.routes.table;
+        let link = probe.ahead.pop().or_else(|| node.vector.table.next_hop(probe.dest));
+        let table = &node.vector.table;
         let Some(link) = link.filter(|link| {
             (table.transit || !relaying)
                 && (by_vector || !table.unheard.contains(link))
@@ -53,7 +53,7 @@ impl Admission {
         if (only_confirms || matches!(probe.purpose, Purpose::Refresh | Purpose::Trace))
             && node.is_crowded(Lane::of_probe(probe.purpose), link, probe.back.last().copied())
         {
-            node.routes.counters.overflows += 1;
+            node.vector.counters.overflows += 1;
             if only_confirms {
                 node.notify(probe.ingress, Body::TurnedBack { ticket: probe.ticket, back: probe.back });
             }
@@ -68,7 +68,7 @@ impl Admission {
         }
         let mut hop = self.describe(node, link);
         if by_vector {
-            hop.window = hop.window.max(node.routes.spill_window(node.now, probe.dest));
+            hop.window = hop.window.max(node.vector.spill_window(node.now, probe.dest));
         }
         match probe.purpose {
             Purpose::Query(rate) => self.measure(node, link, rate, Newcomer::Originals),
@@ -177,10 +177,10 @@ impl Admission {
         // have begun since are none.
         let barred = if claim.elasticity == Elasticity::Repair {
             // Repair packets have left no link, but version 0.3.0 would drop them.
-            node.routes.table.port(link).is_none_or(|it| !it.capabilities.has(Capabilities::EXTENDED_HEADER))
+            node.vector.table.port(link).is_none_or(|it| !it.capabilities.has(Capabilities::EXTENDED_HEADER))
         } else {
-            let ago_on_arrival = latest - node.routes.changed(probe.dest) - MEASURED_WITHIN;
-            let would_return = node.routes.has_left(now, probe.dest, link, claim.gain == 0.0)
+            let ago_on_arrival = latest - node.vector.changed(probe.dest) - MEASURED_WITHIN;
+            let would_return = node.vector.has_left(now, probe.dest, link, claim.gain == 0.0)
                 && claim.oldest.is_none_or(|age| age.span() > ago_on_arrival)
                 && follows_vector(node, probe.ingress, probe.dest);
             claim.left = Age::new(ago_on_arrival).filter(|_| would_return);
@@ -191,7 +191,7 @@ impl Admission {
             let account = self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage));
             account.repair = repair_rate(node, queue);
             if !account.can_agree() {
-                node.routes.counters.overflows += 1;
+                node.vector.counters.overflows += 1;
                 claim.rate = 0.0;
             }
         }
@@ -226,12 +226,12 @@ impl Admission {
 
     fn watch(&mut self, node: &mut Node<'_>, hop: &Hop, probe: &Probe) {
         if hop.cost.is_finite() {
-            let new = || Watchers { cost: node.routes.cost(hop.link), until: BTreeMap::new() };
+            let new = || Watchers { cost: node.vector.cost(hop.link), until: BTreeMap::new() };
             let watchers = &mut self.watchers.entry(hop.link).or_insert_with(new).until;
             if watchers.len() < MOST_WATCHERS {
                 watchers.insert((probe.ingress, probe.back[..].into()), node.now + WATCHED_FOR);
             } else {
-                node.routes.counters.overflows += 1;
+                node.vector.counters.overflows += 1;
             }
         }
     }
@@ -239,8 +239,8 @@ impl Admission {
     /// Finds the links that have gone down or become far worse, and tells the ingresses whose detours cross them.
     pub fn report_failures(&mut self, node: &mut Node<'_>) {
         let failed = |link: &LinkId, watchers: &mut Watchers| {
-            watchers.cost = watchers.cost.min(node.routes.cost(*link));
-            has_jumped(watchers.cost, node.routes.cost(*link))
+            watchers.cost = watchers.cost.min(node.vector.cost(*link));
+            has_jumped(watchers.cost, node.vector.cost(*link))
         };
         for (link, watchers) in self.watchers.extract_if(.., failed).collect::<Vec<_>>() {
             let hop = self.describe(node, link);
@@ -260,7 +260,7 @@ impl Admission {
 
 /// Whether traffic from `ingress` to `dest` leaves by this node's next hop.
 fn follows_vector(node: &mut Node<'_>, ingress: NodeId, dest: NodeId) -> bool {
-    let next_hop = node.routes.table.next_hop(dest);
+    let next_hop = node.vector.table.next_hop(dest);
     next_hop.is_some_and(|link| carries(node, link, ingress, dest))
 }
 

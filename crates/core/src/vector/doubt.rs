@@ -17,13 +17,13 @@
 
 use super::dest::Doubt;
 use super::slots::Slot;
-use super::{Routes, Urgency};
+use super::{Urgency, Vector};
 use crate::{Label, NodeId, Span, Time};
 
 /// Long enough for the last stale route to go, even in a large network that is short of processor time.
 pub(crate) const DOUBTED_FOR: Span = Span::secs(20);
 
-impl Routes {
+impl Vector {
     /// Takes the map's word that no tunnel leads to `dest` any more. The map shows none to a member of a group anyway.
     pub fn doubt(&mut self, now: Time, dest: NodeId) {
         self.doubt_at(now, self.slot(dest).filter(|_| !self.is_member(dest)));

@@ -23,7 +23,7 @@ use super::margins::{could_contend, spans_last_resort};
 use super::peer::Peer;
 use super::select::Candidate;
 use super::slots::Slot;
-use super::{Routes, SETTLING, Urgency};
+use super::{SETTLING, Urgency, Vector};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// How long a route avoids a next hop that has made a plea. If there really was a failure, that neighbour
@@ -52,7 +52,7 @@ pub(super) struct Evasion {
     pub is_grave: bool,
 }
 
-impl Routes {
+impl Vector {
     pub fn is_suspect(&self, link: LinkId) -> bool {
         self.peers[link.index()].suspect
     }

@@ -33,9 +33,9 @@ pub(super) struct Dest {
     pub(super) scope: Option<Scope>,
     pub(super) member: Membership,
     pub(super) next_hop: Option<LinkId>,
-    /// Its row of [`Routes::heard`]. Row 0 is empty, and is shared by all that no neighbour has announced.
+    /// Its row of [`Vector::heard`]. Row 0 is empty, and is shared by all that no neighbour has announced.
     pub(super) row: u32,
-    /// The destination is in [`Routes::touched`], and so waits for its next hop to be chosen again.
+    /// The destination is in [`Vector::touched`], and so waits for its next hop to be chosen again.
     pub(super) touched: bool,
     /// The next hop's metric plus the cost of the link to it.
     pub(super) metric: Metric,

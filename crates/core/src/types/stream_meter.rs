@@ -1,6 +1,6 @@
 //! How the core reads the forwarding plane's counts of streams, blocks and copies.
 
-use crate::streams::{CopyCount, FlowSent, StreamCount};
+use crate::types::streams::{CopyCount, FlowSent, StreamCount};
 use crate::{BlockQuery, BlockReports, FlowId, InStep, NodeId, Span};
 
 /// Access to the counts of streams and blocks, and to the last packet of each flow.

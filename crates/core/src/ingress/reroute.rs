@@ -13,7 +13,7 @@ use crate::ingress::{Ingress, URGENT};
 use crate::link::{FAILED, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, RECENT_MAP, is_longer};
 use crate::node::Node;
-use crate::routes::{Urgency, margin, spans_last_resort};
+use crate::vector::{Urgency, margin, spans_last_resort};
 use crate::{LinkId, NodeId, Span, Time};
 
 /// How soon a route is looked at again if it waits for a neighbour to become feasible and no answer comes, or could
@@ -69,9 +69,9 @@ impl Rerouter {
     pub fn tend_next(&mut self, node: &mut Node<'_>, ingress: &mut Ingress) -> bool {
         let now = node.now;
         let due = || self.timers.first().filter(|(due, _)| *due <= now).map(|&(_, dest)| dest);
-        let Some(dest) = node.routes.restless.pop().or_else(due) else { return false };
+        let Some(dest) = node.vector.restless.pop().or_else(due) else { return false };
         let known = self.prospects.remove(&dest).inspect(|it| _ = self.timers.remove(&(it.due, dest)));
-        if let Some((best, _)) = node.routes.better(dest) {
+        if let Some((best, _)) = node.vector.better(dest) {
             let new = Prospect { link: best.link, since: now, held_until: Time(0), claimed: None, due: now };
             let mut prospect = known.filter(|it| it.link == best.link).unwrap_or(new);
             if let Some(due) = prospect.pursue(node, ingress, dest) {
@@ -87,20 +87,20 @@ impl Prospect {
     /// Takes the next step towards the better next hop. Returns when to look again, or `None` if it has been
     /// taken or is no longer worth taking.
     fn pursue(&mut self, node: &mut Node<'_>, ingress: &mut Ingress, dest: NodeId) -> Option<Time> {
-        let (now, law) = (node.now, node.routes.law);
-        let (best, gain) = node.routes.better(dest)?;
-        let (settling, fleeing) = (node.routes.may_settle(now, dest), spans_last_resort(gain));
+        let (now, law) = (node.now, node.vector.law);
+        let (best, gain) = node.vector.better(dest)?;
+        let (settling, fleeing) = (node.vector.may_settle(now, dest), spans_last_resort(gain));
         if !settling && gain <= margin(best.metric) {
             return None;
         }
         // Only a large gain is taken at once. A small one waits for a grant of room, or all routes would rush
         // to the best of several similar tunnels and overflow it.
         // A path that has failed is also left at once for one that is less bad, which may carry all the traffic.
-        let has_failed = node.routes.metric(dest) > FAILED;
+        let has_failed = node.vector.metric(dest) > FAILED;
         let is_large = gain.0 > best.metric.plain().0 / 8;
         let prompt = settling && is_large || has_failed && fleeing;
         let mut dwell = if prompt { Span::ZERO } else { law.dwell };
-        if !settling && best.metric > NEARLY_FAILED && node.routes.hold_left(now, dest) > Span::ZERO {
+        if !settling && best.metric > NEARLY_FAILED && node.vector.hold_left(now, dest) > Span::ZERO {
             // Both paths may cross the same failed tunnel, and the news that its price has fallen may have come by one first.
             dwell = law.dwell;
             if std::mem::replace(&mut self.held_until, now) > now {
@@ -109,29 +109,29 @@ impl Prospect {
         }
         if !best.feasible && !fleeing {
             // The neighbour may route through us, and look better only until it has heard our latest metric.
-            dwell = dwell.max(node.routes.echo_time(best.link));
+            dwell = dwell.max(node.vector.echo_time(best.link));
         }
         let careful = law.detours && !prompt && !(fleeing && settling);
-        let held_for = node.routes.held_for(now, dest);
+        let held_for = node.vector.held_for(now, dest);
         if held_for > Span::ZERO {
             self.held_until = now + held_for;
-            node.routes.forgo(dest, best.metric);
+            node.vector.forgo(dest, best.metric);
         }
         let mut ready = (self.since + dwell).max(now + held_for);
         if settling && !fleeing {
-            ready = ready.max(node.routes.worsened(dest) + SETBACK_SPREADS_IN);
+            ready = ready.max(node.vector.worsened(dest) + SETBACK_SPREADS_IN);
         }
         let is_urgent = is_longer(best.metric + gain, URGENT, best.metric);
         let passengers = ingress.passengers(node, dest);
         // Detoured flows could not follow yet, and the change would hold them where they are for another minute.
         let has_detours = passengers.iter().any(|&it| ingress.has_detours(it));
-        if !settling && (!is_urgent || has_detours) && node.routes.has_left(now, dest, best.link, false) {
+        if !settling && (!is_urgent || has_detours) && node.vector.has_left(now, dest, best.link, false) {
             ready = ready.max(now + ASK_AGAIN);
         }
         let idle = passengers.is_empty();
         let is_minor = careful && idle && !settling && !is_large;
         if is_minor {
-            let due = self.since.max(self.held_until) + turn(node.me(), dest, node.routes.size());
+            let due = self.since.max(self.held_until) + turn(node.me(), dest, node.vector.size());
             // Traffic may come meanwhile, and need not wait.
             ready = ready.max(due.min(now + CLAIM_AGAIN));
         }
@@ -147,7 +147,7 @@ impl Prospect {
             return Some(ready);
         }
         if !best.feasible {
-            node.routes.ask_to_use(
+            node.vector.ask_to_use(
                 now,
                 dest,
                 best.link,
@@ -156,7 +156,7 @@ impl Prospect {
             return Some(now + ASK_AGAIN);
         }
         if !careful || idle {
-            if !node.routes.switch(now, dest, best.link) {
+            if !node.vector.switch(now, dest, best.link) {
                 return Some(now + ASK_AGAIN);
             }
             ingress.note_switch(node, dest);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::REGROUPED_AFTER;
 use super::state::Group;
-use crate::routes::{Routes, Urgency};
+use crate::vector::{Urgency, Vector};
 use crate::wire::{Members, WantMembers};
 use crate::{Edition, LinkId, NodeId, Span, Time};
 
@@ -25,9 +25,9 @@ fn digest(group: &Group) -> u64 {
     if group.known { hash.max(1) } else { 0 }
 }
 
-impl Routes {
+impl Vector {
     /// Moves the subscription to a group's members to the group's next hop.
-    pub(in crate::routes) fn subscribe(&mut self, now: Time, id: NodeId, next_hop: Option<LinkId>) {
+    pub(in crate::vector) fn subscribe(&mut self, now: Time, id: NodeId, next_hop: Option<LinkId>) {
         let group = self.group_mut(id);
         (group.source, group.ticket, group.partial) = (next_hop, group.ticket.wrapping_add(1), None);
         let want = WantMembers { group: id, ticket: group.ticket, digest: Some(digest(group)) };

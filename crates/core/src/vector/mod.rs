@@ -2,7 +2,7 @@
 //!
 //! This layer sees a link only as a cost and as a reliable, ordered stream of messages, which is emptied when
 //! the link's epoch ends. It repairs broken routes by itself. A working route that could be better is
-//! reported as *restless*, and [`crate::reroute`] decides whether to move it.
+//! reported as *restless*, and [`crate::ingress::reroute`] decides whether to move it.
 //!
 //! A route that changes for a mere gain starts its *hold*, and may not change again for a minute. A change of
 //! topology opens a *settling window* for the routes that it bears on, in which the hold does not apply.
@@ -92,7 +92,7 @@ pub(crate) struct Losses {
 }
 
 #[derive(Clone)]
-pub(crate) struct Routes {
+pub(crate) struct Vector {
     pub law: Law,
     /// This node is configured never to relay, so its restart gate never opens.
     pub never_transit: bool,
@@ -102,7 +102,7 @@ pub(crate) struct Routes {
     pub table_version: u64,
     pub events: VecDeque<Event>,
     pub counters: Counters,
-    /// Destinations that have a better route than the one in use, for [`crate::reroute`] to look at.
+    /// Destinations that have a better route than the one in use, for [`crate::ingress::reroute`] to look at.
     pub restless: Vec<NodeId>,
     /// The node ids (not slots) of destinations whose next hop has changed. The map moves its subscriptions
     /// to match.
@@ -161,7 +161,7 @@ pub(crate) struct Routes {
     pub follow_hastily: bool,
 }
 
-impl Routes {
+impl Vector {
     pub fn new(me: NodeId, law: Law) -> Self {
         let own =
             Dest { metric: Metric::ZERO, announced: Metric::ZERO, label: Label::new(0, 0), ..Dest::new(me) };

@@ -3,7 +3,7 @@
 
 use super::dest::{Heard, VACANT};
 use super::slots::Slot;
-use super::{Routes, Urgency};
+use super::{Urgency, Vector};
 use crate::wire::{MAX_HOPS, Message};
 use crate::{Edition, Event, Label, LinkId, NodeId, Span, Time};
 
@@ -16,7 +16,7 @@ const FORGET_LABEL: u8 = 3;
 const FORGET_RECORD: u8 = 60;
 const ALARM_EVERY: Span = Span::secs(60);
 
-impl Routes {
+impl Vector {
     /// Does one step of the sweep. Every message written to a neighbour before `acknowledged` has been
     /// acknowledged.
     pub fn sweep(&mut self, now: Time, acknowledged: Time) {
@@ -120,15 +120,15 @@ mod tests {
 
     #[test]
     fn the_slot_of_a_node_that_is_long_gone_serves_the_next() {
-        let (mut routes, mut now, link) = (Routes::new(NodeId(1), Law::NEAP), Time(1), LinkId(0));
-        routes.widen();
+        let (mut vector, mut now, link) = (Vector::new(NodeId(1), Law::NEAP), Time(1), LinkId(0));
+        vector.widen();
         let port = Port {
             neighbour: NodeId(2),
             inbound: EpochTag(1),
             outbound: EpochTag(1),
             capabilities: crate::Capabilities::OURS,
         };
-        routes.link_up(now, link, port, Metric(10), Metric(10));
+        vector.link_up(now, link, port, Metric(10), Metric(10));
         for dest in (3..10).map(NodeId) {
             for (metric, steps) in
                 [(Metric(5), 1), (Metric::INFINITE, STEPS * usize::from(FORGET_RECORD + 2))]
@@ -141,16 +141,16 @@ mod tests {
                     after_failure: false,
                     edition: None,
                 };
-                routes.hear(now, link, now, update);
+                vector.hear(now, link, now, update);
                 for _ in 0..steps {
-                    routes.choose(now);
-                    routes.take_messages(now, link, true, |_| {});
+                    vector.choose(now);
+                    vector.take_messages(now, link, true, |_| {});
                     now += Span::millis(200);
-                    routes.sweep(now, now);
+                    vector.sweep(now, now);
                 }
-                assert_eq!(routes.metric(dest), metric + Metric(10));
+                assert_eq!(vector.metric(dest), metric + Metric(10));
             }
         }
-        assert_eq!(routes.dests.len(), 2);
+        assert_eq!(vector.dests.len(), 2);
     }
 }

@@ -3,7 +3,7 @@
 
 use std::hash::{Hash, Hasher};
 
-use super::{Routes, Urgency};
+use super::{Urgency, Vector};
 use crate::wire::{Message, Scope, Update};
 use crate::{EpochTag, Label, Law, LinkId, Metric, NodeId, Port, Span, Table, Time};
 
@@ -55,52 +55,52 @@ pub enum Input {
 /// check proves also holds for a real node.
 #[derive(Clone)]
 pub struct RoutingLayer {
-    routes: Routes,
+    vector: Vector,
     dest: NodeId,
     now: Time,
 }
 
 impl RoutingLayer {
     pub fn new(me: NodeId, dest: NodeId, links: usize, ignore_feasibility: bool) -> Self {
-        let (mut routes, now) = (Routes::new(me, Law { hold: Span::ZERO, ..Law::NEAP }), Time(1));
-        (0..links).for_each(|_| routes.widen());
-        routes.set_transit(now, true);
-        routes.ignore_feasibility = ignore_feasibility;
+        let (mut vector, now) = (Vector::new(me, Law { hold: Span::ZERO, ..Law::NEAP }), Time(1));
+        (0..links).for_each(|_| vector.widen());
+        vector.set_transit(now, true);
+        vector.ignore_feasibility = ignore_feasibility;
         if me != dest {
-            routes.add_dest(dest);
+            vector.add_dest(dest);
         }
-        Self { routes, dest, now }
+        Self { vector, dest, now }
     }
 
     /// Makes this node, which is the destination, a leaf in a group.
     pub fn join_group(&mut self) {
-        (self.routes.never_transit, self.routes.table.transit) = (true, false);
-        self.routes.groups.next_join = Time::NEVER;
+        (self.vector.never_transit, self.vector.table.transit) = (true, false);
+        self.vector.groups.next_join = Time::NEVER;
     }
 
     /// Gives this node another member of the group that never fails, so that it is always one of the group's gateways.
     pub fn add_sibling(&mut self) {
-        let link = LinkId(self.routes.peers.len() as u16);
-        self.routes.widen();
+        let link = LinkId(self.vector.peers.len() as u16);
+        self.vector.widen();
         self.apply(&Input::Up { link, neighbour: SIBLING, cost: Metric(100) });
         let (metric, label, settle) = (Metric::ZERO, Label::new(0, 0), Span::ZERO);
         let update = Update { dest: SIBLING, metric, label, settle, after_failure: false, edition: None };
-        self.routes.hear_scoped(self.now, link, self.now, Some(Scope::Member(GROUP)), update);
+        self.vector.hear_scoped(self.now, link, self.now, Some(Scope::Member(GROUP)), update);
         self.apply(&Input::Send(link));
     }
 
     /// Has a route follow the group's without waiting for its retraction's acknowledgement.
     pub fn follow_hastily(&mut self) {
-        self.routes.follow_hastily = true;
+        self.vector.follow_hastily = true;
     }
 
     pub fn follows_group(&self) -> bool {
-        self.routes.followed_group(self.dest).is_some()
+        self.vector.followed_group(self.dest).is_some()
     }
 
     /// Applies the input, and returns the messages about the destination that the node sends as a result.
     pub fn apply(&mut self, input: &Input) -> Vec<Message> {
-        let (routes, dest, now) = (&mut self.routes, self.dest, self.now);
+        let (vector, dest, now) = (&mut self.vector, self.dest, self.now);
         let mut messages = Vec::new();
         match *input {
             Input::Up { link, neighbour, cost } => {
@@ -110,34 +110,34 @@ impl RoutingLayer {
                     outbound: EpochTag(1),
                     capabilities: crate::Capabilities::OURS,
                 };
-                routes.link_up(now, link, port, cost, cost);
-                routes.dests[0].scope = routes.never_transit.then_some(Scope::Member(GROUP));
+                vector.link_up(now, link, port, cost, cost);
+                vector.dests[0].scope = vector.never_transit.then_some(Scope::Member(GROUP));
                 // There are no settling windows here, so no link that comes up ends a doubt.
-                routes.peers[link.index()].mended_until = Time(0);
+                vector.peers[link.index()].mended_until = Time(0);
             }
-            Input::Down(link) => routes.link_down(link, now),
+            Input::Down(link) => vector.link_down(link, now),
             Input::Hear(link, ref bytes) => {
                 Message::decode_all(bytes, &mut messages).expect("a node wrote them");
                 for message in messages.drain(..) {
                     match message {
-                        Message::Update(update) => routes.hear(now, link, now, update),
-                        Message::Request(request) => routes.hear_request(now, link, request),
+                        Message::Update(update) => vector.hear(now, link, now, update),
+                        Message::Request(request) => vector.hear_request(now, link, request),
                         Message::Scoped(scope, update) => {
-                            routes.hear_scoped(now, link, now, Some(scope), update)
+                            vector.hear_scoped(now, link, now, Some(scope), update)
                         }
-                        Message::GroupRequest(request) => routes.hear_group_request(now, link, request),
-                        Message::WantMembers(want) => routes.hear_want_members(now, link, want),
-                        Message::Members(members) => routes.hear_members(now, link, members),
+                        Message::GroupRequest(request) => vector.hear_group_request(now, link, request),
+                        Message::WantMembers(want) => vector.hear_want_members(now, link, want),
+                        Message::Members(members) => vector.hear_members(now, link, members),
                         _ => unreachable!("no other message is sent"),
                     }
                 }
             }
             Input::Send(link) => {
-                routes.peers[link.index()].outbox.promote_asides();
-                Message::decode_all(&routes.take_messages(now, link, true, |_| {}), &mut messages)
+                vector.peers[link.index()].outbox.promote_asides();
+                Message::decode_all(&vector.take_messages(now, link, true, |_| {}), &mut messages)
                     .expect("we wrote them");
                 // The destination ignores updates about itself.
-                let heeded = routes.table.port(link).is_some_and(|port| port.neighbour != dest);
+                let heeded = vector.table.port(link).is_some_and(|port| port.neighbour != dest);
                 messages.retain_mut(|message| match message {
                     Message::Update(update) | Message::Scoped(_, update) => {
                         update.settle = Span::ZERO;
@@ -148,84 +148,84 @@ impl RoutingLayer {
                 });
             }
             Input::Cost(link, cost) => {
-                routes.set_cost(link, cost, cost);
-                routes.peers[link.index()].mended_until = Time(0);
+                vector.set_cost(link, cost, cost);
+                vector.peers[link.index()].mended_until = Time(0);
             }
-            Input::Switch(link) => drop(routes.switch(now, dest, link)),
-            Input::Ask(link) => routes.ask_to_use(now, dest, link, Urgency::Answer),
+            Input::Switch(link) => drop(vector.switch(now, dest, link)),
+            Input::Ask(link) => vector.ask_to_use(now, dest, link, Urgency::Answer),
             Input::Suspect(link, on) => {
-                routes.set_suspect(link, on);
+                vector.set_suspect(link, on);
                 if on {
-                    routes.endanger(dest, link, true);
+                    vector.endanger(dest, link, true);
                 }
             }
-            Input::Doubt => routes.doubt(now, dest),
+            Input::Doubt => vector.doubt(now, dest),
             Input::Expire => {
-                for i in 0..routes.peers.len() {
-                    routes.set_suspect(LinkId(i as u16), false);
+                for i in 0..vector.peers.len() {
+                    vector.set_suspect(LinkId(i as u16), false);
                 }
                 self.now += Span::secs(10);
-                routes.age_requests(self.now);
+                vector.age_requests(self.now);
             }
             Input::Wait { acknowledged } => {
                 for _ in 0..LONG_SWEEP {
                     self.now += Span::millis(200);
-                    routes.sweep(self.now, if acknowledged { self.now } else { Time(0) });
+                    vector.sweep(self.now, if acknowledged { self.now } else { Time(0) });
                 }
             }
             Input::Open(open) => {
-                routes.review_group(now, GROUP, None, |_| None, open);
-                for until in routes.groups.served.values_mut().filter_map(|it| it.open_until.as_mut()) {
+                vector.review_group(now, GROUP, None, |_| None, open);
+                for until in vector.groups.served.values_mut().filter_map(|it| it.open_until.as_mut()) {
                     *until = if open { Time::NEVER } else { now };
                 }
-                routes.age_gateways(now);
+                vector.age_gateways(now);
             }
             Input::Tend { acknowledged } => {
                 for _ in 0..2 {
                     self.now += Span::secs(20);
-                    routes.tend_groups(self.now, if acknowledged { self.now } else { Time(0) });
-                    routes.age_requests(self.now);
-                    routes.choose(self.now);
+                    vector.tend_groups(self.now, if acknowledged { self.now } else { Time(0) });
+                    vector.age_requests(self.now);
+                    vector.choose(self.now);
                 }
             }
         }
-        routes.choose(self.now);
+        vector.choose(self.now);
         // The sibling is no node of the check, so what is for it is thrown away.
-        let last = LinkId(routes.peers.len() as u16 - 1);
-        if routes.table.port(last).is_some_and(|port| port.neighbour == SIBLING) {
-            routes.peers[last.index()].outbox.promote_asides();
-            routes.take_messages(self.now, last, true, |_| {});
+        let last = LinkId(vector.peers.len() as u16 - 1);
+        if vector.table.port(last).is_some_and(|port| port.neighbour == SIBLING) {
+            vector.peers[last.index()].outbox.promote_asides();
+            vector.take_messages(self.now, last, true, |_| {});
         }
-        routes.events.clear();
-        routes.restless.clear();
+        vector.events.clear();
+        vector.restless.clear();
         messages
     }
 
     pub fn table(&self) -> &Table {
-        &self.routes.table
+        &self.vector.table
     }
 
     /// The table as it would be if the node's restart gate were still closed.
     pub fn closed_table(&self) -> Table {
-        let mut table = self.routes.table.clone();
+        let mut table = self.vector.table.clone();
         table.transit = false;
         table
     }
 
     pub fn has_messages(&self, link: LinkId) -> bool {
-        let outbox = &self.routes.peers[link.index()].outbox;
+        let outbox = &self.vector.peers[link.index()].outbox;
         !outbox.requests.is_empty()
             || !outbox.subscriptions.is_empty()
             || self.slots().any(|slot| outbox.is_marked(slot))
     }
 
     fn slots(&self) -> impl Iterator<Item = usize> {
-        self.routes.slot(self.dest).into_iter().chain(self.routes.group_slot(GROUP))
+        self.vector.slot(self.dest).into_iter().chain(self.vector.group_slot(GROUP))
     }
 
     /// Whether the neighbour on the link announces the destination.
     pub fn is_announced_on(&self, link: LinkId) -> bool {
-        self.routes.candidates(self.dest).any(|candidate| candidate.link == link)
+        self.vector.candidates(self.dest).any(|candidate| candidate.link == link)
     }
 }
 
@@ -233,35 +233,35 @@ impl RoutingLayer {
 /// moves only in steps that outlast every timer, and the model check chooses the order of sending.
 impl Hash for RoutingLayer {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        let routes = &self.routes;
-        (routes.me(), &routes.starved).hash(state);
+        let vector = &self.vector;
+        (vector.me(), &vector.starved).hash(state);
         for slot in self.slots() {
-            let dest = &routes.dests[slot];
-            (dest.next_hop, routes.row(slot), dest.scope, dest.member).hash(state);
-            (dest.metric, dest.announced, dest.label, routes.retracted_by.contains_key(&slot)).hash(state);
-            routes.peers.iter().for_each(|peer| peer.outbox.is_marked(slot).hash(state));
-            (routes.doubts.get(&slot).map(|it| it.seqno), routes.groups.surplus.contains_key(&slot))
+            let dest = &vector.dests[slot];
+            (dest.next_hop, vector.row(slot), dest.scope, dest.member).hash(state);
+            (dest.metric, dest.announced, dest.label, vector.retracted_by.contains_key(&slot)).hash(state);
+            vector.peers.iter().for_each(|peer| peer.outbox.is_marked(slot).hash(state));
+            (vector.doubts.get(&slot).map(|it| it.seqno), vector.groups.surplus.contains_key(&slot))
                 .hash(state);
-            routes.pending.get(&slot).map(|it| (it.bound, it.urgency, it.relays, &it.links)).hash(state);
+            vector.pending.get(&slot).map(|it| (it.bound, it.urgency, it.relays, &it.links)).hash(state);
         }
-        for peer in &routes.peers {
+        for peer in &vector.peers {
             (peer.in_epoch, peer.suspect, peer.cost, &peer.outbox.requests, &peer.scopes).hash(state);
             let subscriptions = &peer.outbox.subscriptions;
             (&subscriptions.unsent, &subscriptions.tickets, &subscriptions.owed).hash(state);
         }
-        routes.groups.all.get(&GROUP).map(|it| (&it.members, it.known, it.ticket, it.originated)).hash(state);
-        routes
+        vector.groups.all.get(&GROUP).map(|it| (&it.members, it.known, it.ticket, it.originated)).hash(state);
+        vector
             .groups
             .served
             .get(&GROUP)
             .map(|it| (&it.leaves, it.open_until.is_some(), it.lingers_until.is_some()))
             .hash(state);
-        routes
+        vector
             .evading
             .iter()
             .map(|(key, it)| (key, it.until == Time::NEVER, it.is_grave))
             .collect::<Vec<_>>()
             .hash(state);
-        routes.asked.iter().map(|(key, (bound, _))| (key, bound)).collect::<Vec<_>>().hash(state);
+        vector.asked.iter().map(|(key, (bound, _))| (key, bound)).collect::<Vec<_>>().hash(state);
     }
 }

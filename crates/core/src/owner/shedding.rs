@@ -235,7 +235,7 @@ impl Shedding {
         };
         let is_patient = self.full_since.is_some_and(|since| now - since < PATIENCE);
         let precedence = round.precedence(account, hop, is_patient, last);
-        let (routes, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut round.offers).into_iter().unzip();
+        let (vector, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut round.offers).into_iter().unzip();
         let has_grown =
             |it @ (own, _)| auction::has_grown(it, self.crowd.added_since(now, own), account.line_rate());
         let mut outcome = auction::shed(hop, (account.excess(), share), has_grown, &offers, precedence);
@@ -252,7 +252,7 @@ impl Shedding {
         }
         let clearing_harm = if outcome.cleared { outcome.clearing_harm } else { 0.0 };
         for ((route @ (ingress, dest), offer), released @ (rate, _)) in
-            routes.into_iter().zip(offers).zip(outcome.released)
+            vector.into_iter().zip(offers).zip(outcome.released)
         {
             if rate > 0.0 && account.can_agree() {
                 account.release(now, (ingress, dest.0), released);

@@ -2,7 +2,7 @@
 
 use super::lanes::Lane;
 use super::outbox::{Outbox, Urgency};
-use super::{Routes, SAME_NEWS};
+use super::{SAME_NEWS, Vector};
 use crate::link::HELLO_INTERVAL;
 use crate::wire::{MAX_SEGMENT, Message, Update};
 use crate::{Capabilities, LinkId, Metric, Span, Time};
@@ -17,7 +17,7 @@ const NEWS_WAIT: Span = Span(HELLO_INTERVAL.0 / 2);
 /// How long a probe or a notice waits, so that all those that one event causes leave in one packet.
 const LOOSE_WAIT: Span = Span::millis(3);
 
-impl Routes {
+impl Vector {
     /// How long news takes to reach the neighbour by way of one other node, and to come back.
     pub fn echo_time(&self, link: LinkId) -> Span {
         NEWS_WAIT * 3 + self.peers[link.index()].outbox.distance * 3

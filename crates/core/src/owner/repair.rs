@@ -4,7 +4,7 @@
 //! room up to [`REPAIR_FILL`] of the capacity, and are *evicted* as soon as the queue is full with them. The gap between
 //! the two marks is the hysteresis.
 
-use super::Admission;
+use super::Owner;
 use super::queues::{Queue, queues};
 use super::room::{FILL, FULL, REPAIR_FILL};
 use crate::node::Node;
@@ -17,7 +17,7 @@ const EVICT_EVERY: Span = Span::millis(500);
 /// long. The link's pace drops them first meanwhile.
 const POLICER_TESTED_FOR: Span = Span::secs(6);
 
-impl Admission {
+impl Owner {
     /// Evicts the heaviest senders of repair packets from a queue that is full with them, until it has room for other flows.
     pub(super) fn evict(&mut self, node: &mut Node<'_>, queue: Queue) {
         let Some(account) = self.accounts.get_mut(&queue).filter(|_| !node.scratch.repair.is_empty()) else {

@@ -8,9 +8,9 @@
 use std::collections::BTreeSet;
 
 use super::{FAR, NEAR, is_sound};
-use crate::routes::peer::Peer;
-use crate::routes::slots::Slot;
-use crate::routes::{Routes, Urgency};
+use crate::vector::peer::Peer;
+use crate::vector::slots::Slot;
+use crate::vector::{Urgency, Vector};
 use crate::wire::{Adjacency, Attachment, Message, Scope};
 use crate::{Capabilities, LinkId, Metric, NodeId, Port, Span, Time};
 
@@ -23,7 +23,7 @@ const REJOIN_AFTER: Span = Span::secs(150);
 /// A gateway that has died seems cut off from the others, until the leaf has noticed the silence too.
 const DIVIDED_AFTER: Span = Span::secs(2);
 
-impl Routes {
+impl Vector {
     fn neighbours(&self) -> impl Iterator<Item = (LinkId, &Peer, Port)> + Clone {
         (0..)
             .map(LinkId)
@@ -96,7 +96,7 @@ impl Routes {
     }
 
     /// Call it when a link has come up. Returns whether this node's table must wait for the neighbour's proposal.
-    pub(in crate::routes) fn attach(&mut self, now: Time, link: LinkId, port: Port) -> bool {
+    pub(in crate::vector) fn attach(&mut self, now: Time, link: LinkId, port: Port) -> bool {
         if self.never_transit
             && self.neighbours().count() == 1
             && !self.groups.acquainted.contains(&port.neighbour)

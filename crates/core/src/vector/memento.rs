@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 
 use super::slots::Slot;
-use super::{Recalled, Routes};
+use super::{Recalled, Vector};
 use crate::Label;
 use crate::wire::{Message, RecordPart, Request};
 
-impl Routes {
+impl Vector {
     /// Encodes the memento as protocol messages, because every later version can read those.
     pub fn memento(&self) -> Vec<u8> {
         let mut out = Vec::new();
@@ -70,29 +70,29 @@ mod tests {
 
     /// The routes of node 1, which has recalled the `memento`. Its one neighbour announces nodes 2 and 3 with
     /// these editions.
-    fn hearing(memento: &[u8], editions: [u32; 2]) -> Routes {
-        let (mut routes, link) = (Routes::new(NodeId(1), Law::NEAP), LinkId(0));
-        routes.recall(memento);
-        assert_eq!(routes.records().count(), 0);
-        routes.widen();
+    fn hearing(memento: &[u8], editions: [u32; 2]) -> Vector {
+        let (mut vector, link) = (Vector::new(NodeId(1), Law::NEAP), LinkId(0));
+        vector.recall(memento);
+        assert_eq!(vector.records().count(), 0);
+        vector.widen();
         let port = Port {
             neighbour: NodeId(2),
             inbound: EpochTag(1),
             outbound: EpochTag(1),
             capabilities: crate::Capabilities::OURS,
         };
-        routes.link_up(NOW, link, port, Metric(10), Metric(10));
+        vector.link_up(NOW, link, port, Metric(10), Metric(10));
         for (dest, edition) in [NodeId(2), NodeId(3)].into_iter().zip(editions.map(|it| Some(Edition(it)))) {
             let (metric, label, settle) = (Metric(5), Label::new(0, 5), Span::ZERO);
-            routes.hear(
+            vector.hear(
                 NOW,
                 link,
                 NOW,
                 Update { dest, metric, label, settle, after_failure: false, edition },
             );
         }
-        routes.choose(NOW);
-        routes
+        vector.choose(NOW);
+        vector
     }
 
     #[test]

@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use super::state::{DIVIDED_AFTER, Gateway};
 use super::{FAR, is_short, is_sound};
 use crate::link::NEARLY_FAILED;
-use crate::routes::slots::Slot;
-use crate::routes::{Routes, SETTLING, Urgency, spans_last_resort};
+use crate::vector::slots::Slot;
+use crate::vector::{SETTLING, Urgency, Vector, spans_last_resort};
 use crate::wire::{GroupState, Scope};
 use crate::{Label, LinkId, Metric, NodeId, Span, Time};
 
@@ -28,13 +28,13 @@ const STEADY_WITHIN: u32 = 250;
 /// reach it by way of others for a moment.
 const FOLLOWED_AFTER: Span = Span::secs(3);
 
-impl Routes {
+impl Vector {
     /// Whether this node is a gateway to a leaf that the link's neighbour announces as a member of the group.
     pub(super) fn serves(&self, slot: Slot, link: LinkId, group: NodeId) -> bool {
         !self.never_transit && (self.is_neighbour(slot, link) || self.originates(group))
     }
 
-    pub(in crate::routes) fn originates(&self, group: NodeId) -> bool {
+    pub(in crate::vector) fn originates(&self, group: NodeId) -> bool {
         self.groups.all.get(&group).is_some_and(|it| it.originated)
     }
 
@@ -50,7 +50,7 @@ impl Routes {
     }
 
     /// Makes a node's listing, and the scope of its announcement, match the route that has just been chosen for it.
-    pub(in crate::routes) fn serve_in_group(&mut self, now: Time, slot: Slot) {
+    pub(in crate::vector) fn serve_in_group(&mut self, now: Time, slot: Slot) {
         let dest = &self.dests[slot];
         let (leaf, edition, old) = (dest.id, dest.edition, self.served_in(slot));
         let next_hop = dest.next_hop.filter(|_| !dest.member.follows);
@@ -96,7 +96,7 @@ impl Routes {
     }
 
     /// Starts, keeps or ends this node's own route to a group. Returns whether it originates the group now.
-    pub(in crate::routes) fn originate(&mut self, now: Time, slot: Slot) -> bool {
+    pub(in crate::vector) fn originate(&mut self, now: Time, slot: Slot) -> bool {
         let id = self.dests[slot].id;
         let Some(gateway) = self.groups.served.get(&id) else { return false };
         let Some(metric) =
@@ -272,7 +272,7 @@ impl Routes {
         }
     }
 
-    pub(in crate::routes) fn age_gateways(&mut self, now: Time) {
+    pub(in crate::vector) fn age_gateways(&mut self, now: Time) {
         let mut due = Vec::new();
         for (id, gateway) in &mut self.groups.served {
             let closes = gateway.open_until.take_if(|until| *until <= now).is_some();

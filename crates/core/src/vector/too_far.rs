@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use super::Routes;
+use super::Vector;
 use super::slots::Slot;
 use crate::map::DARK;
 use crate::{LinkId, Metric, NodeId};
 
-impl Routes {
+impl Vector {
     /// Replaces the routes that have the penalty, each given by its destination and its link.
     pub fn set_too_far(&mut self, too_far: BTreeSet<(NodeId, LinkId)>) {
         let changed = &self.too_far ^ &too_far;

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::state::Group;
 use crate::NodeId;
-use crate::routes::MessageQueue;
+use crate::vector::MessageQueue;
 use crate::wire::{Members, Message, WantMembers};
 
 /// The subscriptions on one link, in both directions.
 #[derive(Clone, Debug, Default)]
-pub(in crate::routes) struct Subscriptions {
+pub(in crate::vector) struct Subscriptions {
     /// This node's subscriptions that have yet to be sent.
     pub unsent: BTreeMap<NodeId, WantMembers>,
     /// The neighbour's ticket for each group that it has subscribed to.

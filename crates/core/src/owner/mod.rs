@@ -61,7 +61,7 @@ enum Newcomer {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Admission {
+pub(crate) struct Owner {
     accounts: BTreeMap<Queue, Account>,
     rounds: BTreeMap<Queue, Shedding>,
     past: PastLoads,
@@ -71,7 +71,7 @@ pub(crate) struct Admission {
     waiting_bytes: usize,
 }
 
-impl Admission {
+impl Owner {
     pub fn deadline(&self) -> Time {
         self.rounds.values().map(Shedding::deadline).min().unwrap_or(Time::NEVER)
     }
@@ -90,8 +90,8 @@ impl Admission {
     /// The same as traffic of this kind finds it. Only repair packets find other repair packets in their way.
     fn tightest_for(&self, node: &Node<'_>, link: LinkId, kind: Newcomer) -> (Option<Queue>, Hop) {
         let mut hop = Hop { window: node.window(link), ..Hop::dead(node.me(), link) };
-        if let Some(port) = node.routes.table.port(link) {
-            (hop.to, (hop.cost, hop.fits)) = (port.neighbour, node.routes.cost_if_fitting(link));
+        if let Some(port) = node.vector.table.port(link) {
+            (hop.to, (hop.cost, hop.fits)) = (port.neighbour, node.vector.cost_if_fitting(link));
         }
         let describe = |queue, account: &Account| {
             let hop = match kind {
@@ -149,7 +149,7 @@ impl Admission {
     /// Asks the queue's senders for offers, if it needs them and the last round is long enough ago.
     /// `prompted` says that an offer has come unasked, which shortens the wait.
     fn begin_round(&mut self, node: &mut Node<'_>, queue: Queue, prompted: bool) {
-        let Some(account) = self.accounts.get(&queue).filter(|_| node.routes.law.detours) else { return };
+        let Some(account) = self.accounts.get(&queue).filter(|_| node.vector.law.detours) else { return };
         let (state, excess) = (account.describe_staying(Hop::dead(node.me(), LinkId(0))), account.excess());
         let shedding = self.rounds.entry(queue).or_default();
         shedding.observe(node.now, &state);

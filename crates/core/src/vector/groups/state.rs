@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::routes::slots::Slot;
+use crate::vector::slots::Slot;
 use crate::wire::GroupState;
 use crate::{Edition, LinkId, NodeId, Span, Time};
 
@@ -11,7 +11,7 @@ pub(super) const DIVIDED_AFTER: Span = Span::secs(2);
 
 /// What a node knows of one group.
 #[derive(Clone, Debug, Default)]
-pub(in crate::routes) struct Group {
+pub(in crate::vector) struct Group {
     pub slot: Slot,
     /// The members that the group's route leads to, with the editions of their records.
     pub members: BTreeMap<NodeId, Edition>,
@@ -30,7 +30,7 @@ pub(in crate::routes) struct Group {
 
 /// A node's place in the groups, as this node sees it.
 #[derive(Clone, Copy, Debug, Default, Hash)]
-pub(in crate::routes) struct Membership {
+pub(in crate::vector) struct Membership {
     /// The group that lists the node, or last did.
     pub group: Option<NodeId>,
     /// How many groups list it.
@@ -44,7 +44,7 @@ pub(in crate::routes) struct Membership {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(in crate::routes) struct Groups {
+pub(in crate::vector) struct Groups {
     pub all: BTreeMap<NodeId, Group>,
     /// The groups that this node is a gateway of.
     pub served: BTreeMap<NodeId, Gateway>,
@@ -67,7 +67,7 @@ pub(in crate::routes) struct Groups {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(in crate::routes) struct Gateway {
+pub(in crate::vector) struct Gateway {
     /// The leaves that this node reaches as members of the group, directly or by another of its gateways.
     pub leaves: BTreeSet<Slot>,
     /// The members that the group's metric has failed to describe. They are remembered while the group is open, when

@@ -1,7 +1,7 @@
 //! The rules that a router runs by. The daemon's are always [`Law::NEAP`].
 
 use crate::Span;
-use crate::rivals::RivalCost;
+use crate::types::rivals::RivalCost;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Law {

@@ -11,14 +11,9 @@
 
 use std::collections::BTreeMap;
 
+use crate::link::WAIT_FOR_SIGN_OF_LIFE;
 use crate::{LinkId, Span, Time};
 
-/// A neighbour from which nothing has come in this time is taken to be absent. That is longer than the round trip
-/// of any tunnel for which Repair is promised. It is no longer still, because every crash beside a dead peer
-/// waits this long.
-pub(crate) const WAIT_FOR_SIGN_OF_LIFE: Span = Span::secs(3);
-/// No path over land, sea or one satellite takes longer. It stands for a round trip that was never measured.
-pub(crate) const LONGEST_ROUND_TRIP: Span = Span::millis(800);
 /// What a neighbour's host needs to answer a call.
 const TIME_TO_ANSWER: Span = Span::millis(10);
 /// The longest that the gate waits for the table of a neighbour that is alive. A table usually takes under a

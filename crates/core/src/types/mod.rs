@@ -1,0 +1,18 @@
+//! The units, and all that the core and its caller hand each other. Nothing here depends on the rest of the core.
+
+pub mod blocks;
+pub mod event;
+pub mod histogram;
+pub mod label;
+pub mod law;
+pub mod meter;
+pub mod record;
+pub mod rivals;
+#[cfg(feature = "sabotage")]
+pub mod sabotage;
+pub mod services;
+pub mod stream_meter;
+pub mod streams;
+pub mod table;
+pub mod units;
+pub mod view;
