@@ -1,12 +1,12 @@
-//! [`Node`] lends the rest of a router to admission and the ingress, for the length of one call.
+//! [`Node`] lends the rest of a router to the owner and the ingress, for the length of one call.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use crate::link::{Allowances, Link};
 use crate::vector::{Lane, Vector};
-use crate::wire::{Body, Era, MAX_HOPS, MAX_SEGMENT, Message, Notice, Probe, Purpose};
-use crate::{Ended, Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
+use crate::wire::{Body, Era, MAX_HOPS, MAX_SEGMENT, Message, Notice, Probe, Purpose, Traits};
+use crate::{Capabilities, Ended, Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
 
 /// How long a reading of the flows or of a link's senders is reused. Each reading scans a table of the
 /// forwarding plane, which is too slow to do at every call.
@@ -98,6 +98,14 @@ impl Node<'_> {
         self.links.get(link.index())?.as_ref()?.usage(self.now)
     }
 
+    pub fn traits(&self, link: LinkId) -> Option<Traits> {
+        Some(Traits {
+            loss_price: self.links[link.index()].as_ref()?.loss_price(),
+            uplink: self.usage(link)?.uplink.map(|id| id.0),
+            drops_repair: !self.vector.table.port(link)?.capabilities.has(Capabilities::EXTENDED_HEADER),
+        })
+    }
+
     /// What is left of the link's settling window, in which the routes that cross it may change in spite of
     /// their holds.
     pub fn window(&self, link: LinkId) -> Span {
@@ -162,6 +170,13 @@ impl Node<'_> {
             (ended.into(), self.now)
         };
         Arc::clone(&self.scratch.ended.get_or_insert_with(read).0)
+    }
+
+    /// The destinations of our running flows, and then of those that have ended lately.
+    pub fn destinations(&mut self) -> Vec<NodeId> {
+        let (running, ended) = (self.all_flows(), self.all_ended());
+        let running = running.chunk_by(|a, b| a.dest == b.dest).map(|flows| flows[0].dest);
+        running.chain(ended.iter().map(|it| it.dest)).collect()
     }
 
     pub fn ended_to(&mut self, dest: NodeId) -> Vec<Ended> {

@@ -2,21 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
+use super::pairs::Shared;
 use super::probes::Probes;
-use super::protection::Shared;
-use crate::map::Map;
+use crate::map::{Graph, Map};
+use crate::node::Node;
 use crate::{NodeId, Span};
 
 /// How often the paths of a route with few flows are probed. A detour then survives the loss of one probe,
 /// since it is dropped only after 7 s without an answer.
 pub(super) const SLOWEST_REFRESH: Span = Span::secs(3);
 /// How often a route with a flow that could be faster looks for a shorter path with room. A route that passes
-/// [`URGENT`] looks more often, and so does one in a settling window.
+/// [`URGENT`](super::steps::URGENT) looks more often, and so does one in a settling window.
 pub(super) const REVIEW_EVERY: Span = Span::secs(8);
-/// A flow is urgently slow once its delay is this many times the shortest path's. The promise of Locality
-/// breaks at 2, so this leaves a margin for error.
-pub(crate) const URGENT: f64 = 1.8;
 /// How long after a tunnel has come back a route on hold may claim room on it. The range starts once the
 /// vector's traffic, which asks nobody, has returned to the tunnel. It ends while enough of the settling
 /// window is left to finish the move.
@@ -33,4 +32,11 @@ pub(crate) struct Context {
     pub(super) protection: Shared,
     /// See [`Router::set_refusals_foreseen`](crate::Router::set_refusals_foreseen).
     pub refusals_foreseen: BTreeSet<NodeId>,
+}
+
+impl Context {
+    /// See [`Map::graph`].
+    pub fn graph(&mut self, node: &Node<'_>, staleness: Span) -> Arc<Graph> {
+        self.map.graph(node.now, node.vector, staleness)
+    }
 }

@@ -4,7 +4,8 @@
 //! going straight back would be a flap. They keep off holes that they do not already cross until a hold has passed, unless
 //! the vector's path loses about half.
 
-use super::context::{Context, URGENT};
+use super::context::Context;
+use super::steps::URGENT;
 use crate::link::NEARLY_FAILED;
 use crate::map::{FRESH_MAP, Step, is_longer, length};
 use crate::node::Node;
@@ -15,7 +16,7 @@ use crate::{Flow, Metric, NodeId};
 pub(super) fn must_stay_away(node: &Node<'_>, cx: &mut Context, flows: &[Flow]) -> bool {
     let Some(first) = flows.first() else { return false };
     node.now - cx.map.hole_found.min(node.vector.changed(first.dest)) < node.vector.law.hold
-        && (cx.map.graph(node, FRESH_MAP).holes.values().max())
+        && (cx.graph(node, FRESH_MAP).holes.values().max())
             .is_some_and(|&widest| flows.iter().all(|flow| flow.largest <= widest))
 }
 
@@ -31,7 +32,7 @@ pub(super) fn is_worth_waiting(node: &mut Node<'_>, cx: &mut Context, dest: Node
     if node.vector.may_settle(node.now, dest) || !must_stay_away(node, cx, &flows) {
         return false;
     }
-    let graph = cx.map.graph(node, FRESH_MAP);
+    let graph = cx.graph(node, FRESH_MAP);
     let shortest = |largest: u16| {
         let passes = |tunnel| graph.holes.get(&tunnel).is_none_or(|&fits| largest <= fits);
         let way = graph.shortest(dest, Metric::INFINITE, |step| passes(step.tunnel).then_some(step.cost));

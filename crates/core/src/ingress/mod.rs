@@ -23,6 +23,7 @@ mod faults;
 mod holes;
 mod monitor;
 mod negotiation;
+mod pairs;
 mod plan;
 mod probes;
 mod protection;
@@ -32,13 +33,13 @@ mod route;
 mod steps;
 mod stranded;
 mod switch;
+mod together;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use self::baselines::Baselines;
-pub(crate) use self::context::URGENT;
 use self::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
 use self::faults::Victims;
 use self::monitor::Monitor;
@@ -49,7 +50,7 @@ use self::protection::Protector;
 pub(crate) use self::protection::answer_copy_poll;
 pub use self::route::SavedPath;
 use self::route::{FEW_FLOWS, Route};
-use self::steps::links;
+use self::steps::{URGENT, links};
 use self::stranded::Stranded;
 use self::switch::Switch;
 use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED};
@@ -126,7 +127,7 @@ fn fresh_mends(
 ) -> Option<Range<Time>> {
     let ago = |span: Span| Time(node.now.0.saturating_sub(span.0));
     let during = ago(MEND_IS_NEWS.end).max(*seen)..ago(MEND_IS_NEWS.start);
-    let graph = cx.map.has_mended(during.start).then(|| cx.map.graph(node, FRESH_MAP))?;
+    let graph = cx.map.has_mended(during.start).then(|| cx.graph(node, FRESH_MAP))?;
     let way = graph.shortest(route.dest, under, |step| admits(step).then_some(step.cost))?;
     let is_back = if urgent { Map::has_mended_on } else { Map::has_returned_on };
     is_back(&cx.map, &during, &way).then(|| {
@@ -138,7 +139,7 @@ fn fresh_mends(
 /// Whether the route should save its one change for a far shorter path that will soon open. A tunnel that the
 /// route has just left is shunned for some seconds more, and a hold that began now would outlast that.
 fn is_worth_waiting(node: &mut Node<'_>, cx: &mut Context, dest: NodeId) -> bool {
-    let graph = cx.map.graph(node, RECENT_MAP);
+    let graph = cx.graph(node, RECENT_MAP);
     let awaits_shunned = node.now - node.vector.changed(dest) < LONGEST_SHUN * 2
         && is_longer(graph.distance(dest), URGENT, graph.distance_unshunned(dest))
         && !spans_last_resort(node.vector.metric(dest) - graph.distance(dest))
@@ -204,10 +205,10 @@ impl Entry {
                 (SLOWEST_REFRESH * FEW_FLOWS as u64 / flows.len().max(FEW_FLOWS) as u64).max(FASTEST_REFRESH);
             self.next_refresh = now + period;
 
-            let settled = route.settled_first(&cx.map.graph(node, RECENT_MAP));
+            let settled = route.settled_first(&cx.graph(node, RECENT_MAP));
             flows.retain(|flow| !flow.protected || Some(flow.path) != settled);
             let slowest = flows.iter().map(|flow| route.length_of(node, flow.path)).max().unwrap_or_default();
-            let shortest = cx.map.graph(node, RECENT_MAP).distance(route.dest);
+            let shortest = cx.graph(node, RECENT_MAP).distance(route.dest);
             let (held, urgent) = (route.hold_left(node), is_longer(slowest, URGENT, shortest));
             let may_gain =
                 shortest < worth_taking(slowest) || flows.iter().any(|flow| route.is_outrun_by(flow));
@@ -240,7 +241,7 @@ impl Entry {
             // that path measure their tunnels again.
             if urgent
                 && let Some(way) =
-                    cx.map.graph(node, RECENT_MAP).shortest(route.dest, slowest, |step| Some(step.cost))
+                    cx.graph(node, RECENT_MAP).shortest(route.dest, slowest, |step| Some(step.cost))
             {
                 // They all have one move between them, so room for just one of them is not enough.
                 let is_urgent = |flow: &&Flow| is_longer(route.length_of(node, flow.path), URGENT, shortest);
@@ -365,13 +366,13 @@ impl Ingress {
                 entry.route.judge_bursts(node, |flow| self.monitor.watches.get(&dest)?.loss_beside(flow));
             }
             let metric = node.vector.metric(dest);
-            let slow = metric.is_finite()
-                && is_longer(metric, 1.5, self.cx.map.graph(node, RECENT_MAP).distance(dest));
+            let slow =
+                metric.is_finite() && is_longer(metric, 1.5, self.cx.graph(node, RECENT_MAP).distance(dest));
             // The vector may yet find the shorter path by itself, but not a hole that only some flows pass.
             let may_follow = node.vector.may_settle(now, dest) && metric < NEARLY_FAILED;
             if (slow || bursty.contains(&dest)) && !self.entries.contains_key(&dest) && !may_follow {
                 self.with(node, dest, |entry, _, _| entry.next_refresh = now);
-            } else if !may_follow && self.cx.map.may_hide_length(node, dest) {
+            } else if !may_follow && self.cx.map.may_hide_length(node.now, node.vector, dest) {
                 self.with(node, dest, |entry, node, cx| {
                     if entry.negotiation.is_none() && entry.route.hold_left(node) == Span::ZERO {
                         entry.negotiation = Some(Negotiation::review(node, cx, &entry.route));
@@ -432,7 +433,7 @@ impl Ingress {
         if let Some(sent) = self.cx.probes.give_up(ticket)
             && let Some((entry, path)) = self.entries.get_mut(&sent.dest).zip(sent.path)
         {
-            entry.route.confirm_by_map(&self.cx.map.graph(node, FRESH_MAP), path, sent.at);
+            entry.route.confirm_by_map(&self.cx.graph(node, FRESH_MAP), path, sent.at);
         }
     }
 

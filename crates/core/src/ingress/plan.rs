@@ -8,11 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::bursts::{BurstPrices, holds_bursts, if_deep};
-use super::context::URGENT;
+use super::faults::Faults;
 use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
-use super::route::Faults;
-use super::steps::crosses;
+use super::steps::{URGENT, crosses};
 use crate::link::{BULK_SHARE, FAILED, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
 use crate::owner::room::{BULK_GAIN, FAR_GAIN};

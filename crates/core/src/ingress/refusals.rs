@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::context::URGENT;
+use super::steps::URGENT;
 use crate::map::{Tunnel, is_longer};
 use crate::wire::Elasticity;
 use crate::{Flow, Metric, Rate, Time};

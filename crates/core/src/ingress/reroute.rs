@@ -9,7 +9,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::ingress::{Ingress, URGENT};
+use super::Ingress;
+use super::steps::URGENT;
 use crate::link::{FAILED, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, RECENT_MAP, is_longer};
 use crate::node::Node;
@@ -139,7 +140,7 @@ impl Prospect {
         if careful
             && !settling
             && now >= ready
-            && is_longer(best.metric, 4.0 / 3.0, ingress.cx.map.graph(node, staleness).distance(dest))
+            && is_longer(best.metric, 4.0 / 3.0, ingress.cx.graph(node, staleness).distance(dest))
         {
             ready = (self.since + WAIT_FOR_SHORTER).min(now + ASK_AGAIN);
         }

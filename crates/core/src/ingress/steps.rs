@@ -1,8 +1,12 @@
 //! Questions about a path that is given as its steps.
 
-use crate::map::{Step, Tunnel};
+use crate::map::{Graph, Step, Tunnel};
 use crate::node::Node;
-use crate::{LinkId, NodeId};
+use crate::{LinkId, Metric, NodeId};
+
+/// A flow is urgently slow once its delay is this many times the shortest path's. The promise of Locality
+/// breaks at 2, so this leaves a margin for error.
+pub(super) const URGENT: f64 = 1.8;
 
 pub(super) fn crosses(path: &[Step], tunnel: Tunnel) -> bool {
     path.iter().any(|step| step.tunnel == tunnel)
@@ -34,4 +38,8 @@ pub(super) fn has_stricter_relay(node: &Node<'_>, path: &[Step]) -> bool {
 
 fn tenants_of(node: &Node<'_>, id: NodeId) -> Option<u64> {
     node.vector.record(id)?.roles?.tenants
+}
+
+pub(super) fn has_loss_price(graph: &Graph, path: &[Step]) -> bool {
+    path.iter().any(|step| graph.traits(step.tunnel).loss_price > Metric::ZERO)
 }

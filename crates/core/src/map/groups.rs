@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::annex::own_annex;
 use super::{Map, RECENT_MAP, Want};
-use crate::node::Node;
 use crate::vector::{FAR, Vector, is_short};
 use crate::wire::{Annex, GroupState, MAX_HOPS};
 use crate::{LinkId, Metric, NodeId, Span, Time};
@@ -54,12 +53,12 @@ impl Map {
 
     /// Whether the vector's way to a member of a group may be far longer than its metric says. It may if it can end at a
     /// gateway that has no tunnel to the member, and is so short that the way on from there matters.
-    pub fn may_hide_length(&mut self, node: &Node<'_>, dest: NodeId) -> bool {
-        let metric = node.vector.metric(dest);
-        let Some(group) = node.vector.followed_group(dest).filter(|_| metric < FAR + FAR) else {
+    pub fn may_hide_length(&mut self, now: Time, vector: &Vector, dest: NodeId) -> bool {
+        let metric = vector.metric(dest);
+        let Some(group) = vector.followed_group(dest).filter(|_| metric < FAR + FAR) else {
             return false;
         };
-        let (graph, inward) = (self.graph(node, RECENT_MAP), &self.annex(dest).inward);
+        let (graph, inward) = (self.graph(now, vector, RECENT_MAP), &self.annex(dest).inward);
         let is_apart = |gateway| !inward.is_empty() && inward.iter().all(|it| it.to != gateway);
         self.gateways(group).any(|it| is_apart(it) && graph.distance(it) < metric)
     }
@@ -78,17 +77,16 @@ impl Map {
         }
     }
 
-    /// Keeps the lists of the members that this node's own flows go to, and lets the others go.
-    pub fn want_destinations(&mut self, node: &mut Node<'_>) {
-        if node.now < self.next_reading || !node.vector.knows_groups() {
-            return;
-        }
-        self.next_reading = node.now + READ_EVERY;
-        for flows in node.all_flows().chunk_by(|a, b| a.dest == b.dest) {
-            self.want(node.now, node.vector, flows[0].dest);
-        }
-        node.all_ended().iter().for_each(|ended| self.want(node.now, node.vector, ended.dest));
-        self.unsure.extend(self.wanted.extract_if(.., |_, it| it.until <= node.now).map(|it| it.0));
+    /// Whether it is time for [`Self::want_destinations`].
+    pub fn is_reading_due(&self, now: Time, vector: &Vector) -> bool {
+        now >= self.next_reading && vector.knows_groups()
+    }
+
+    /// Keeps the lists of the members among `dests`, which this node's own flows go to, and lets the others go.
+    pub fn want_destinations(&mut self, now: Time, vector: &mut Vector, dests: Vec<NodeId>) {
+        self.next_reading = now + READ_EVERY;
+        dests.into_iter().for_each(|dest| self.want(now, vector, dest));
+        self.unsure.extend(self.wanted.extract_if(.., |_, it| it.until <= now).map(|it| it.0));
     }
 
     /// The cost from a gateway to each node that it can reach with only the group's gateways as relays.

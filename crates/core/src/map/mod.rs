@@ -25,7 +25,6 @@ pub use self::mute::DARK;
 pub use self::snapshot::{MapSnapshot, OnwardPaths};
 use self::stagger::share_of;
 use crate::link::{FAILED, SHUNNED};
-use crate::node::Node;
 use crate::vector::{SlotSet, Vector};
 use crate::wire::{Adjacency, Annex, GroupState, MAX_HOPS, MapPart, Message};
 use crate::{LinkId, Metric, NodeId, Span, Time};
@@ -241,27 +240,26 @@ impl Map {
     }
 
     /// The map laid out for searching, as it was at most `staleness` ago. Rebuilding it takes a look at every tunnel.
-    pub fn graph(&mut self, node: &Node<'_>, staleness: Span) -> Arc<Graph> {
+    pub fn graph(&mut self, now: Time, vector: &Vector, staleness: Span) -> Arc<Graph> {
         // In a large network some cost is always being corrected. That has waited far longer at its origin.
         let for_corrections = CORRECTION_GAP * self.origins.len() as u64 / 3;
         let staleness = if self.reshaped { staleness } else { staleness.max(for_corrections) };
-        self.graph.take_if(|(_, built)| self.changed && node.now - *built > staleness);
+        self.graph.take_if(|(_, built)| self.changed && now - *built > staleness);
         self.reshaped &= self.graph.is_some();
         self.changed &= self.graph.is_some();
         let lay_out = || {
             self.laid_out += self.adjacencies;
-            let me = node.me();
+            let me = vector.me();
             let own = self.origins.get(&me).and_then(|it| it.list.as_deref()).unwrap_or_default().iter();
-            let own: Vec<_> =
-                own.map(|it| Adjacency { cost: it.cost - surcharge(node.vector), ..*it }).collect();
-            self.members_changed = node.vector.knows_groups();
+            let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost - surcharge(vector), ..*it }).collect();
+            self.members_changed = vector.knows_groups();
             let lists = self.origins.iter().filter(|it| !it.1.is_member).filter_map(|(&id, origin)| {
                 Some((id, if id == me { &own } else { origin.list.as_deref()? }))
             });
             let traits = self.annexes.iter().flat_map(|(&owner, annex)| {
                 annex.traits.iter().map(move |&(link, traits)| (Tunnel { owner, link }, traits))
             });
-            (Arc::new(Graph::new(me, lists).with_traits(traits.collect())), node.now)
+            (Arc::new(Graph::new(me, lists).with_traits(traits.collect())), now)
         };
         let (graph, _) = self.graph.get_or_insert_with(lay_out);
         if std::mem::take(&mut self.members_changed) {

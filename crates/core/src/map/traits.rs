@@ -5,28 +5,19 @@
 
 use super::Map;
 use super::annex::OwnTraits;
-use crate::node::Node;
 use crate::wire::{Adjacency, Annex, MAX_HOPS, Traits};
-use crate::{Capabilities, LinkId, NodeId};
+use crate::{LinkId, NodeId};
 
 impl Map {
     pub fn need_traits(&mut self) {
         self.traits.is_needed = true;
     }
 
-    /// Reads the traits of this node's links. Call it with every round of hellos.
-    pub fn note_traits(&mut self, node: &Node<'_>) {
-        let traits = |link: LinkId| {
-            let traits = Traits {
-                loss_price: node.links[link.index()].as_ref()?.loss_price(),
-                uplink: node.usage(link)?.uplink.map(|id| id.0),
-                drops_repair: !node.vector.table.port(link)?.capabilities.has(Capabilities::EXTENDED_HEADER),
-            };
-            (traits != Traits::default()).then_some((link, traits))
-        };
+    /// Takes the traits of this node's links. Call it with every round of hellos.
+    pub fn note_traits(&mut self, links: impl Iterator<Item = (LinkId, Traits)>) {
         self.traits.links.clear();
         if self.traits.askers > 0 {
-            self.traits.links.extend(node.link_ids().filter_map(traits));
+            self.traits.links.extend(links.filter(|(_, traits)| *traits != Traits::default()));
         }
     }
 

@@ -7,9 +7,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::shedding::Route;
 use crate::wire::Growth;
-use crate::{LinkId, Rate, Sender, Span, Time};
+use crate::{LinkId, NodeId, Rate, Sender, Span, Time};
+
+/// An ingress and a destination.
+pub(super) type Route = (NodeId, NodeId);
 
 /// Growth is known for changes up to this many seconds ago, which covers a hold.
 const SECONDS: usize = 62;
@@ -135,7 +137,7 @@ impl Crowd {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{NodeId, Priority};
+    use crate::Priority;
 
     /// The growth in the last 20 s of a link that had 100 senders of rate 1 then. So many have `stayed`, have
     /// `begun` since and say so, or have been `routed` here.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use super::account::Account;
 use super::auction::{self, Precedence};
-use super::growth::Crowd;
+use super::growth::{Crowd, Route};
 use crate::link::BULK_SHARE;
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Release};
@@ -52,9 +52,6 @@ const LONGEST_BULK_BACKOFF: Span = Span::secs(12);
 /// For this long after a queue has become full, a priority is not shed in place of a lower one that is far away or
 /// cannot move yet. Any loss meanwhile falls on the lower one.
 const PATIENCE: Span = Span::secs(1);
-
-/// An ingress and a destination.
-pub(super) type Route = (NodeId, NodeId);
 
 #[derive(Clone, Debug)]
 struct Round {

@@ -32,7 +32,7 @@ impl Router {
         let skewed = self.links.iter().flatten().any(|link| link.skew().is_some());
         let (traffic, node) = self.traffic(now, &NoTraffic);
         let mute = traffic.ingress.cx.map.mute_nodes(node.me());
-        let graph = skewed.then(|| traffic.ingress.cx.map.graph(&node, RECENT_MAP));
+        let graph = skewed.then(|| traffic.ingress.cx.graph(&node, RECENT_MAP));
         let ways = graph.map(|graph| (graph.distances_back(), graph));
         move |dest| {
             // The map may lack a member of a group. One of its gateways is so near that it will do.

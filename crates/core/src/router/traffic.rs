@@ -29,8 +29,12 @@ impl Traffic {
         self.owner.tick(node);
         if hello {
             self.owner.forget_watchers(node.now);
-            self.ingress.cx.map.want_destinations(node);
-            self.ingress.cx.map.note_traits(node);
+            let map = &mut self.ingress.cx.map;
+            if map.is_reading_due(node.now, node.vector) {
+                let dests = node.destinations();
+                map.want_destinations(node.now, node.vector, dests);
+            }
+            map.note_traits(node.link_ids().filter_map(|link| Some((link, node.traits(link)?))));
             self.ingress.cx.map.tend(node.now, node.vector);
             self.ingress.tick(node);
             node.vector.flush(node.now);

@@ -27,13 +27,13 @@ use self::offers::Offers;
 use self::survey::Survey;
 use self::vector::Reroute;
 pub(super) use self::vector::vector_rates;
-use super::context::{Context, URGENT};
+use super::context::Context;
 use super::holes;
 use super::plan::{Move, Planner};
 use super::probes::is_same;
 use super::refusals::Refusals;
 use super::route::{NEXT_CALL, Route};
-use super::steps::links;
+use super::steps::{URGENT, links};
 use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel, is_longer, length};
 use crate::node::Node;
 use crate::owner::room::FILL;
@@ -129,7 +129,7 @@ impl Negotiation {
         // So is a recent probe.
         let is_known =
             hop.is_overflowing() && node.now - route.paths[&PathId::VECTOR].confirmed < ANSWERED_WITHIN;
-        if (hasty || is_known) && route.guess_vector(&cx.map.graph(node, FRESH_MAP), tunnel) {
+        if (hasty || is_known) && route.guess_vector(&cx.graph(node, FRESH_MAP), tunnel) {
             let mut negotiation = Self { hasty, ..Self::awaiting(node, route, BTreeSet::new()) };
             negotiation.offers.asked_by.insert(tunnel);
             negotiation
@@ -230,8 +230,11 @@ impl Negotiation {
                     (step.tunnel != tunnel && has_room).then_some(step.cost)
                 };
                 if let Some(flow) = node.flows(route.dest).first()
-                    && let Some(way) =
-                        cx.map.graph(node, FRESH_MAP).shortest(route.dest, Metric::INFINITE, cost)
+                    && let Some(way) = cx.map.graph(node.now, node.vector, FRESH_MAP).shortest(
+                        route.dest,
+                        Metric::INFINITE,
+                        cost,
+                    )
                 {
                     self.query(node, cx, route, &way, flow.rate);
                 }
@@ -321,7 +324,7 @@ impl Negotiation {
     }
 
     fn graph(&self, node: &Node<'_>, cx: &mut Context) -> Arc<Graph> {
-        cx.map.graph(node, if self.offers.asked_by.is_empty() { RECENT_MAP } else { FRESH_MAP })
+        cx.graph(node, if self.offers.asked_by.is_empty() { RECENT_MAP } else { FRESH_MAP })
     }
 
     fn read_flows(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) {

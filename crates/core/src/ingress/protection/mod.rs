@@ -2,7 +2,7 @@
 //!
 //! A route's [`Protector`] [chooses a pair](pair) from the map, claims room on both paths, and then changes the route once.
 //! It looks again when either path changes or fails, when a tunnel comes back that may part them, when the two turn out to
-//! [lose together](together), and every few seconds.
+//! [lose together](super::together), and every few seconds.
 //!
 //! A change obeys the route's hold. The originals may need the route's one change, so it waits for any
 //! negotiation of theirs, and is made at the same instant as the change that this ends in. A route that can add
@@ -10,19 +10,15 @@
 
 mod all_routes;
 mod pair;
-pub(super) mod shared;
-mod together;
 
-pub(super) use self::pair::has_loss_price;
 use self::pair::{Chooser, Pair, Present, joint_elasticity};
-use self::shared::CHOICES_AHEAD;
-pub(super) use self::shared::Shared;
-use self::together::{Evidence, Finding};
 use super::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
 use super::negotiation::{MOVE_WITHIN, ROUNDING, fresh};
+use super::pairs::CHOICES_AHEAD;
 use super::probes::{is_same, steps};
 use super::route::{Granted, Route};
-use super::steps::{crosses, links};
+use super::steps::{crosses, has_loss_price, links};
+use super::together::{Evidence, Finding};
 use crate::map::{RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
 use crate::owner::has_jumped;
@@ -119,7 +115,7 @@ impl Protector {
         let starved = route.second().and_then(|it| it.path.steps.iter().zip(&it.path.hops).find_map(starves));
         starved.into_iter().for_each(|tunnel| self.evict(node, cx, route, tunnel));
         if route.second().is_some() {
-            route.note_loss_of_first(&cx.map.graph(node, RECENT_MAP));
+            route.note_loss_of_first(&cx.graph(node, RECENT_MAP));
         }
         let had_copies = route.second().is_some();
         let first = route.follow_protected(node, &flows);
@@ -234,7 +230,7 @@ impl Protector {
             return CHOICES_AHEAD / 2;
         }
 
-        let graph = cx.map.graph(node, if has_news { SETTLING_MAP } else { RECENT_MAP });
+        let graph = cx.graph(node, if has_news { SETTLING_MAP } else { RECENT_MAP });
         let present = Present { first: &self.first, second: working.as_deref(), overflow: &self.overflow };
         let (reports, shared, faults) = (&cx.probes.reports, &cx.protection, &route.faults);
         let chooser = Chooser { node, graph: &graph, reports, shared, faults, dest, flows, present };
@@ -412,7 +408,7 @@ pub(super) fn keep_standby(node: &mut Node<'_>, cx: &mut Context, route: &mut Ro
     if !is_wanted || !cx.protection.take_turn_for_standby(node.now) {
         return;
     }
-    let graph = cx.map.graph(node, RECENT_MAP);
+    let graph = cx.graph(node, RECENT_MAP);
     let flows = route.protected_flows(node);
     let busiest = route.follow_protected(node, &flows).map(|id| &route.paths[&id].steps[..]);
     let known = Some(busiest.unwrap_or(route.newborn_path(node)).to_vec()).filter(|path| !path.is_empty());

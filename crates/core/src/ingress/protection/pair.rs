@@ -5,11 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use super::shared::Shared;
+use crate::ingress::faults::Faults;
+use crate::ingress::pairs::Shared;
 use crate::ingress::plan::{elasticity, worth_taking};
 use crate::ingress::probes::{Reports, is_same};
-use crate::ingress::route::Faults;
-use crate::ingress::steps::crosses;
+use crate::ingress::steps::{crosses, has_loss_price};
 use crate::link::SHUNNED;
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
@@ -99,10 +99,6 @@ impl Fate<'_> {
     fn total(&self, other: &[Step]) -> Metric {
         other.iter().fold(Metric::ZERO, |sum, step| sum + self.charge(step))
     }
-}
-
-pub(in crate::ingress) fn has_loss_price(graph: &Graph, path: &[Step]) -> bool {
-    path.iter().any(|step| graph.traits(step.tunnel).loss_price > Metric::ZERO)
 }
 
 /// The kind of room that all these flows need.

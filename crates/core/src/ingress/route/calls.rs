@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Calls, KEPT_UNUSED, Path, Route, narrowest};
-use crate::ingress::context::{Context, URGENT};
+use crate::ingress::context::Context;
 use crate::ingress::monitor::StreamLoss;
 use crate::ingress::plan::Move;
+use crate::ingress::steps::URGENT;
 use crate::map::{RECENT_MAP, is_longer, length};
 use crate::node::Node;
 use crate::wire::Hop;
@@ -132,7 +133,7 @@ impl Route {
     pub fn flows_and_next_call(&self, node: &mut Node<'_>, cx: &mut Context) -> Vec<Flow> {
         let mut flows = node.flows(self.dest);
         let mut is_slow = |node: &Node<'_>, path| {
-            is_longer(self.length_of(node, path), URGENT, cx.map.graph(node, RECENT_MAP).distance(self.dest))
+            is_longer(self.length_of(node, path), URGENT, cx.graph(node, RECENT_MAP).distance(self.dest))
         };
         let mut paused = self.paused_flows(node);
         paused.retain(|flow| is_slow(node, flow.path) || self.is_outrun_by(flow));

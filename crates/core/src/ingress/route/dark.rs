@@ -141,7 +141,7 @@ impl Route {
             fault.victims.is_all() || flows.is_empty() || flows.iter().any(|flow| fault.hits(flow))
         };
         let faults: Vec<_> = self.faults.known.iter().filter(bears).collect();
-        let (graph, reports) = (cx.map.graph(node, FRESH_MAP), &cx.probes.reports);
+        let (graph, reports) = (cx.graph(node, FRESH_MAP), &cx.probes.reports);
         let suspicions =
             |step: &Step| faults.iter().filter(|it| it.suspects.contains(&step.tunnel)).count() as u32;
         let cost = |step: &Step| {
@@ -206,7 +206,7 @@ impl Route {
         if self.faults.is_empty() {
             return;
         }
-        let (now, flows, graph) = (node.now, node.flows(self.dest), cx.map.graph(node, RECENT_MAP));
+        let (now, flows, graph) = (node.now, node.flows(self.dest), cx.graph(node, RECENT_MAP));
         self.faults.reviewed = now;
         let (before, Faults { known, test, .. }) = (self.faults.test(), &mut self.faults);
         known.retain_mut(|fault| {

@@ -21,7 +21,7 @@ pub(super) use self::repair::Granted;
 use self::repair::Second;
 pub use self::restart::SavedPath;
 use super::bursts::BurstPrices;
-pub(super) use super::faults::Faults;
+use super::faults::Faults;
 use super::plan::Move;
 use super::probes::{Probes, is_same, steps};
 use super::steps::{crosses, links, nodes};

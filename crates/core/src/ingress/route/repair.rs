@@ -9,10 +9,8 @@
 
 use super::restart::may_stop;
 use super::{CONFIRMED_WITHIN, DOUBTED_AFTER, LONG, MOST_DETOURS, Path, Route, carried, narrowest, view};
-use crate::ingress::context::URGENT;
 use crate::ingress::probes::{Probes, is_same, steps};
-use crate::ingress::protection::has_loss_price;
-use crate::ingress::steps::{links, nodes};
+use crate::ingress::steps::{URGENT, has_loss_price, links, nodes};
 use crate::link::{LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, is_longer, length};
 use crate::node::Node;

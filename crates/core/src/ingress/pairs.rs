@@ -14,7 +14,7 @@ pub(super) const CHOICES_AHEAD: Span = Span::millis(320);
 
 /// What all of a node's protected routes share.
 #[derive(Clone, Default)]
-pub(in crate::ingress) struct Shared {
+pub(super) struct Shared {
     pub(super) suspects: Suspects,
     /// The tunnels of the paths that have dropped nearly all copies, by those that their originals took.
     pub(super) dark: Suspects,
