@@ -188,6 +188,12 @@ impl fmt::Display for Tunnel {
 }
 
 impl FleetMap {
+    /// A node's name, as it may be printed.
+    pub fn name(&self, id: u16) -> String {
+        let node = self.nodes.iter().find(|it| it.id == id);
+        node.map_or_else(|| format!("node {id}"), |it| Plain(&it.name).to_string())
+    }
+
     /// Keeps the nodes that have this name, id or site, and the tunnels that may have an end at one of them.
     pub fn keep_place(&mut self, place: &str) -> Result<(), String> {
         let is_there = |node: &Node| {

@@ -1,5 +1,6 @@
 //! The operator's commands. They reach a daemon only through its control socket.
 
+pub mod check;
 pub mod columns;
 mod commands;
 pub mod history;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
-use neap_cli::drain::Undecided;
+use neap_cli::check::exit_status;
 use neap_cli::io::{File, complain, print};
 use tracing::Level;
 
@@ -47,7 +47,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             complain(Level::ERROR, format!("{error:#}"));
-            if error.is::<Undecided>() { Undecided::EXIT_STATUS.into() } else { ExitCode::FAILURE }
+            exit_status(&error).into()
         }
     }
 }

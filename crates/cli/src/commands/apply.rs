@@ -11,12 +11,13 @@ use neap_api::text::Plain;
 use neap_config::policy::Policy;
 use serde::Serialize;
 
+use crate::check::{Check, NotSafe, Verdict};
 use crate::io::{DISK_TIMEOUT, Query, print};
 use crate::map::questions::census;
 use crate::policy::confirm::Confirmations;
 pub use crate::policy::confirm::{Reason, Unconfirmed};
 use crate::policy::conflicts::cut_off_by_conflict;
-use crate::policy::hazards::Survey;
+use crate::policy::survey::Survey;
 use crate::policy::{changes, gateways, tenants, trust, underlay};
 
 /// A node that is running has a route within this time of a start or a failure, as Repair promises.
@@ -51,8 +52,12 @@ pub struct Report {
     pub version: Option<u64>,
     pub digest: Option<String>,
     pub changes: Vec<String>,
-    /// What needs `--force`, and what needs `--reinstate`.
+    /// What the check found, whether that was forced or not. There is none if an error came first.
+    pub verdict: Option<Verdict>,
+    /// What needs `--force`, and those lines of it that are not known to hold.
     pub hazards: Vec<String>,
+    pub doubts: Vec<String>,
+    /// What needs `--reinstate`.
     pub reinstated: Vec<String>,
     pub confirmed: Vec<String>,
     pub unconfirmed: Vec<Unconfirmed>,
@@ -60,18 +65,20 @@ pub struct Report {
 }
 
 pub(super) fn command(args: &Args, query: &Query) -> anyhow::Result<()> {
-    let report = apply(&query.socket.socket, args, &|text| drop((!query.json).then(|| print(text))));
+    let say = |text: &str| drop((!query.json).then(|| print(text)));
+    let (report, outcome) = apply(&query.socket.socket, args, &say);
     if query.json {
         print(&serde_json::to_string(&report)?)?;
     }
-    report.error.map_or(Ok(()), |error| Err(anyhow!(error)))
+    outcome
 }
 
 /// `say` gets the words for an operator as they come.
-pub fn apply(daemon: &dyn Daemon, args: &Args, say: &dyn Fn(&str)) -> Report {
+pub fn apply(daemon: &dyn Daemon, args: &Args, say: &dyn Fn(&str)) -> (Report, anyhow::Result<()>) {
     let mut report = Report::default();
-    let error = carry_out(daemon, args, say, &mut report).err().map(|error| format!("{error:#}"));
-    Report { ok: error.is_none(), error, ..report }
+    let outcome = carry_out(daemon, args, say, &mut report);
+    let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
+    (Report { ok: outcome.is_ok(), error, ..report }, outcome)
 }
 
 fn carry_out(
@@ -83,20 +90,24 @@ fn carry_out(
     let policy = Policy::load(&args.file)?;
     (report.version, report.digest) = (Some(policy.version), Some(hex(policy.digest)));
     let patience = if args.force { Duration::ZERO } else { HEARD_WITHIN };
-    let (survey, doubts) = patient_survey(daemon, &policy, patience, say)?;
+    let (survey, mut check) = patient_survey(daemon, &policy, patience, say)?;
     let here = Plain(&survey.status.name);
     if survey.held.as_ref() == Some(&policy) {
         say(&format!("{policy:?} is already in force on {here}"));
+        report.verdict = Some(Verdict::Safe);
     } else {
         report.changes = changes::between(survey.held.as_ref(), &policy);
-        report.hazards = survey.hazards(&policy, &BTreeSet::new());
-        report.hazards.extend(doubts);
-        report.hazards.extend(underlay::hazards(daemon, &survey, &policy));
-        report.hazards.extend(gateways::hazards(daemon, &survey, &policy));
-        report.hazards.extend(tenants::taken_vnis(daemon, &survey, &policy));
+        check.merge(survey.check(&policy, &BTreeSet::new()));
+        underlay::check(daemon, &survey, &policy, &mut check);
+        gateways::check(daemon, &survey, &policy, &mut check);
+        tenants::check_vnis(daemon, &survey, &policy, &mut check);
         // A forced revocation is urgent, and asking a large fleet takes a while.
-        report.hazards.extend((!args.force).then(|| trust::hazard(daemon, &survey, &policy)).flatten());
+        if !args.force {
+            trust::check(daemon, &survey, &policy, &mut check);
+        }
         report.reinstated = survey.reinstated(&policy);
+        report.verdict = Some(if report.reinstated.is_empty() { check.verdict() } else { Verdict::Unsafe });
+        (report.hazards, report.doubts) = (check.lines(), check.doubts.clone());
         say(&match report.changes.is_empty() {
             true => format!("{policy:?} changes only the version"),
             false => format!("{policy:?}:{}", indented(&report.changes)),
@@ -105,7 +116,7 @@ fn carry_out(
             !survey.revoked(&policy).contains(&survey.status.id),
             "it revokes {here}; apply it on another node"
         );
-        check_meant(args, report)?;
+        check_meant(args, &check, &report.reinstated)?;
     }
     if args.check {
         say("nothing was applied");
@@ -137,10 +148,11 @@ fn patient_survey(
     policy: &Policy,
     patience: Duration,
     say: &dyn Fn(&str),
-) -> anyhow::Result<(Survey, Vec<String>)> {
+) -> anyhow::Result<(Survey, Check)> {
     let (mut end, mut was_alone) = (daemon.now() + patience, None);
     loop {
-        let survey = survey(daemon, policy)?;
+        let mut check = Check::default();
+        let survey = survey(daemon, policy, &mut check)?;
         let (doubts, here) = (survey.doubts(policy), Plain(&survey.status.name).to_string());
         // Routes come only after the first tunnel.
         if was_alone == Some(true) && !survey.is_alone() {
@@ -149,8 +161,8 @@ fn patient_survey(
         if doubts.is_empty() || daemon.now() >= end {
             let silence = survey.possible_partition(policy);
             let in_words = |it| Some(format!("{here} {}; if they are running, {it}", silence.as_ref()?));
-            let doubts = doubts.iter().filter_map(in_words).collect();
-            return Ok((survey, doubts));
+            check.doubts.extend(doubts.iter().filter_map(in_words));
+            return Ok((survey, check));
         }
         if was_alone.is_none() {
             say(&format!(
@@ -164,10 +176,9 @@ fn patient_survey(
 }
 
 /// Fails at once if the daemon would refuse the policy.
-fn survey(daemon: &dyn Daemon, policy: &Policy) -> anyhow::Result<Survey> {
+fn survey(daemon: &dyn Daemon, policy: &Policy, check: &mut Check) -> anyhow::Result<Survey> {
     let status: Status = control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?;
     let here = Plain(&status.name);
-    ensure!(status.config_version.is_some(), "the release of neap on {here} knows no policy; upgrade it");
     let Some(trusted) = status.policy.as_ref().map(trust::trusted_keys) else {
         bail!("{here} has no `policy_keys`; reload it with the file that `neap fleet` wrote for it");
     };
@@ -178,32 +189,37 @@ fn survey(daemon: &dyn Daemon, policy: &Policy) -> anyhow::Result<Survey> {
         .check_succeeds(held.as_ref(), &trusted)
         .map_err(|why| anyhow!("{here} refuses the policy: {why}"))?;
     let (routes, map) = (control::ask(daemon, &Request::Routes, DEFAULT_TIMEOUT)?, census(daemon, false)?);
-    let end = daemon.now() + DEFAULT_TIMEOUT;
     let conflicting = held
         .iter()
-        .flat_map(|it| cut_off_by_conflict(daemon, &map, &hex(it.digest), end).conflicting)
+        .flat_map(|it| cut_off_by_conflict(daemon, &map, &hex(it.digest), check).conflicting)
         .collect();
     let mut survey = Survey { status, routes, map, held, conflicting, carried: BTreeSet::new() };
     if survey.held.is_none() {
-        survey.ask_what_is_carried(daemon, policy);
+        survey.ask_what_is_carried(daemon, policy, check);
     }
     Ok(survey)
 }
 
 /// Each has its own option, since revoking a live node needs `--force`, and must not let another back in unnoticed.
-fn check_meant(args: &Args, report: &Report) -> anyhow::Result<()> {
-    let objections = [
-        (&report.hazards, args.force, "it may cut live traffic off", "--force"),
-        (&report.reinstated, args.reinstate, "it would lift the revocation of", "--reinstate"),
-    ];
-    let objections = objections.into_iter().filter(|(lines, is_meant, ..)| !lines.is_empty() && !is_meant);
-    let text: String = objections
-        .map(|(lines, _, what, option)| {
-            format!("{what}:{}\nIf that is meant, add {option}.\n", indented(lines))
-        })
-        .collect();
-    ensure!(text.is_empty(), "{text}Nothing has changed.");
-    Ok(())
+fn check_meant(args: &Args, check: &Check, reinstated: &[String]) -> Result<(), NotSafe> {
+    let mut unmeant = if args.force { Check::default() } else { check.clone() };
+    let mut words = match unmeant.verdict() {
+        Verdict::Safe => String::new(),
+        verdict => {
+            let what =
+                if verdict == Verdict::Unsafe { "it may cut" } else { "it is not known whether it cuts" };
+            format!("{what} live traffic off:{}\nIf that is meant, add --force.\n", indented(&check.lines()))
+        }
+    };
+    if !reinstated.is_empty() && !args.reinstate {
+        words += &format!("it would lift the revocation of:{}\n", indented(reinstated));
+        words += "If that is meant, add --reinstate.\n";
+        unmeant.hazards.extend_from_slice(reinstated);
+    }
+    match unmeant.verdict() {
+        Verdict::Safe => Ok(()),
+        verdict => Err(NotSafe { verdict, words: words + "Nothing has changed." }),
+    }
 }
 
 fn indented(lines: &[String]) -> String {

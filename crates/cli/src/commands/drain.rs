@@ -9,6 +9,7 @@ use neap_api::text::Plain;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::check::NotSafe;
 use crate::io::{DISK_TIMEOUT, warn};
 use crate::map::shared::Shared;
 use crate::map::survey::{self, Verdict};
@@ -73,17 +74,12 @@ pub struct Report {
     pub message: String,
 }
 
-/// A check could not tell whether the traffic fits.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "it is not known whether the traffic fits, as {0}\n\
-     A drain would watch the traffic, and undo itself if that is lost."
-)]
-pub struct Undecided(String);
-
-impl Undecided {
-    /// 1 is for traffic that does not fit, and 2 for a wrong command line.
-    pub const EXIT_STATUS: u8 = 3;
+fn undecided(cause: String) -> NotSafe {
+    let words = format!(
+        "it is not known whether the traffic fits, as {cause}\n\
+         A drain would watch the traffic, and undo itself if that is lost."
+    );
+    NotSafe { verdict: crate::check::Verdict::Unknown, words }
 }
 
 /// Gives what the command prints.
@@ -141,7 +137,7 @@ fn carry_out(
         let refusals = possible_refusals.join("\n");
         ensure!(
             refusals.is_empty(),
-            Undecided(format!("another gateway could not be asked about all of it:\n{refusals}"))
+            undecided(format!("another gateway could not be asked about all of it:\n{refusals}"))
         );
         return Ok(passed(moved_mbit, unknown_mbit, doubts)?);
     }
@@ -182,13 +178,13 @@ fn carry_out(
 }
 
 /// The words for a check that has found no obstacle.
-fn passed(moved_mbit: f64, unknown_mbit: f64, doubts: Option<Vec<String>>) -> Result<String, Undecided> {
+fn passed(moved_mbit: f64, unknown_mbit: f64, doubts: Option<Vec<String>>) -> Result<String, NotSafe> {
     let moved = format!("{moved_mbit:.1} Mbit/s would move");
     match doubts {
         Some(doubts) if !doubts.is_empty() => {
-            Err(Undecided(format!("a shaper may hold it back: {moved}\n{}", doubts.join("\n"))))
+            Err(undecided(format!("a shaper may hold it back: {moved}\n{}", doubts.join("\n"))))
         }
-        _ if unknown_mbit > 0.0 => Err(Undecided(format!("some is not counted: at least {moved}"))),
+        _ if unknown_mbit > 0.0 => Err(undecided(format!("some is not counted: at least {moved}"))),
         None => Ok(format!("the traffic would fit elsewhere: {moved}")),
         Some(_) => Ok(format!(
             "the traffic would fit elsewhere: {moved}\n\

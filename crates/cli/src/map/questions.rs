@@ -6,7 +6,6 @@ use std::time::Duration;
 use neap_api::control::errand::{Errand, Measured, Suspect};
 use neap_api::control::{self, Daemon, Error, Request};
 use neap_api::map::{FleetMap, Tunnel};
-use neap_api::text::Plain;
 
 /// A census ends within 10 s, and may have to wait for two others.
 const CENSUS_TIMEOUT: Duration = Duration::from_secs(35);
@@ -17,11 +16,6 @@ pub(super) const MOST_LISTED: usize = 10;
 
 /// A tunnel's sender and link.
 pub(super) type Key = (u16, Option<u16>);
-
-pub(crate) fn name(map: &FleetMap, id: u16) -> String {
-    let node = map.nodes.iter().find(|it| it.id == id);
-    node.map_or_else(|| format!("node {id}"), |it| Plain(&it.name).to_string())
-}
 
 pub(super) fn key(tunnel: &Tunnel) -> Key {
     (tunnel.from_id, tunnel.link)

@@ -10,7 +10,7 @@ use neap_api::control::errand::{Distrust, Errand, FlowEnds, MOST_ADDRESS_PAIRS, 
 use neap_api::control::{self, Daemon};
 use neap_api::map::FleetMap;
 
-use super::questions::{MOST_LISTED, name};
+use super::questions::MOST_LISTED;
 
 /// An heir answers errands at a bounded rate, and is asked to measure tunnels next.
 const MOST_QUESTIONS: usize = 16;
@@ -120,7 +120,7 @@ pub(super) fn by_heirs(daemon: &dyn Daemon, map: &FleetMap, senders: &[Successio
         control::for_each(daemon, asked, |it| examine(daemon, it, questions / asked.len()).ok()).into_iter();
     let Refusals { mut certain, mut possible, mut ends } = Refusals::default();
     for it in &suspects {
-        let (heir, from) = (name(map, it.heir), name(map, it.traffic.from));
+        let (heir, from) = (map.name(it.heir), map.name(it.traffic.from));
         match findings.next().flatten() {
             Some(Finding::Accepted) => continue,
             Some(Finding::Refused(([source, destination], vni))) => {

@@ -9,7 +9,7 @@ use neap_api::map::FleetMap;
 use neap_packet::is_default;
 
 use super::fit::{Demand, Distances, Drain, NOISE_MS};
-use super::questions::{MOST_LISTED, census, name};
+use super::questions::{MOST_LISTED, census};
 use super::refusals::{self, Succession};
 use crate::columns::mbit;
 
@@ -187,7 +187,7 @@ pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> 
                 handover.stranded.push(format!(
                     "{} between {} and {prefix} has no other node that serves it and is undrained",
                     mbit(Some(there + back)),
-                    name(map, far)
+                    map.name(far)
                 ));
             }
         }

@@ -9,7 +9,7 @@ use neap_api::map::{FleetMap, NodeState, Tunnel};
 
 use super::fit::{Demand, Drain, Fit, Shortage};
 use super::later::Later;
-use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key, measure, name, suspects};
+use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key, measure, suspects};
 use super::rehearsals::Rehearsals;
 use super::shared::{Handover, Shared, handover};
 use super::watch::Watch;
@@ -242,7 +242,7 @@ fn stricter_relays(map: &FleetMap, me: u16, fit: &Fit) -> impl Iterator<Item = S
     let words = |relay| {
         format!(
             "{} would get traffic, and may refuse it, as it has other tenants than this node",
-            name(map, relay)
+            map.name(relay)
         )
     };
     relays.into_iter().take(MOST_LISTED).map(words)
@@ -254,8 +254,8 @@ fn obstacles(map: &FleetMap, fit: &Fit) -> Vec<String> {
         format!(
             "{} from {} to {} has no other way that is sound and undrained",
             mbit(Some(rate)),
-            name(map, from),
-            name(map, to)
+            map.name(from),
+            map.name(to)
         )
     });
     let short = fit.shortages.iter().map(|&Shortage { tunnel, load_mbit, short_mbit, .. }| {

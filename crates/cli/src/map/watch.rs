@@ -11,7 +11,7 @@ use neap_api::map::{FleetMap, NodeState, Tunnel};
 
 use super::displaced::{Displacement, without_losses};
 use super::fit::{Demand, Drain, TAKEN, would_return};
-use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key, name};
+use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key};
 use super::refusals::{self, Succession};
 use super::shared::MOST_ASKED;
 use crate::columns::mbit;
@@ -231,7 +231,7 @@ impl Watch {
                 let (latest, allowed) = self.blamed(&answers, it, is_cleared.get(&it.ends).copied());
                 let least = latest.iter().copied().fold(1.0, f64::min);
                 if latest.len() >= Losses::REPORTS && least > allowed {
-                    let [from, to] = it.ends.map(|node| name(&self.before, node));
+                    let [from, to] = it.ends.map(|node| self.before.name(node));
                     let percent = (least * 100.0).ceil();
                     harm.push(format!(
                         "{percent}% of the packets from {from} to {to} are no longer delivered"

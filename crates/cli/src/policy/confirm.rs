@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use neap_api::control::errand::{self, Errand};
+use neap_api::control::errand::Errand;
 use neap_api::control::policy::{PolicyStatus, hex};
 use neap_api::control::{self, Daemon, Error};
 use neap_api::map::{FleetMap, NodePolicy, NodeState};
@@ -13,7 +13,8 @@ use neap_core::NodeId;
 use serde::Serialize;
 
 use super::conflicts::cut_off_by_conflict;
-use super::hazards::Survey;
+use super::survey::Survey;
+use crate::check::Check;
 use crate::map::questions::census;
 
 /// The daemon itself takes at most one census a second.
@@ -35,7 +36,6 @@ pub enum Reason {
     Unreachable,
     CutOff,
     NotAnswering,
-    OldRelease,
     NoKeys,
     Refused,
     Conflict,
@@ -88,7 +88,7 @@ impl<'a> Confirmations<'a> {
             let map = census(daemon, false)?;
             this.judge(daemon, &map, end);
             if daemon.now() >= end || this.lacks.iter().all(|(id, lack)| this.is_lasting(*id, lack.0)) {
-                this.find_the_barred(daemon, &map, end);
+                this.find_the_barred(daemon, &map);
                 return Ok(this);
             }
         }
@@ -139,7 +139,7 @@ impl<'a> Confirmations<'a> {
         let (earlier, mut asked) = (std::mem::take(&mut self.lacks), Vec::new());
         for &id in self.names.keys().filter(|id| !self.confirmed.contains(id)) {
             let lack = match earlier.get(&id) {
-                Some(lack @ (Reason::OldRelease | Reason::NoKeys, _)) => lack.clone(),
+                Some(lack @ (Reason::NoKeys, _)) => lack.clone(),
                 _ if routed.contains(&id) => {
                     asked.extend((!is_spreading).then_some(id));
                     (Reason::NotYet, "it has not confirmed yet".into())
@@ -179,9 +179,6 @@ impl<'a> Confirmations<'a> {
                     "its configuration has no `policy_keys`; reload it with its new file".into(),
                 ));
             }
-            Err(Error::Refused(why)) if why == errand::UNKNOWN => {
-                return Some((Reason::OldRelease, "its release of neap knows no policy; upgrade it".into()));
-            }
             Err(error) => return Some((Reason::NotAnswering, Plain(&error.to_string()).to_string())),
         };
         let (version, ours) = (status.version, hex(self.policy.digest));
@@ -210,8 +207,8 @@ impl<'a> Confirmations<'a> {
     }
 
     /// Marks the nodes that are unreachable because their policy revokes others.
-    fn find_the_barred(&mut self, daemon: &dyn Daemon, map: &FleetMap, end: Instant) {
-        let cut_off = cut_off_by_conflict(daemon, map, &hex(self.policy.digest), end + ASK_FOR);
+    fn find_the_barred(&mut self, daemon: &dyn Daemon, map: &FleetMap) {
+        let cut_off = cut_off_by_conflict(daemon, map, &hex(self.policy.digest), &mut Check::default());
         let version = self.policy.version;
         for (id, lack) in self.lacks.iter_mut().filter(|(_, lack)| lack.0 == Reason::Unreachable) {
             if cut_off.conflicting.contains(id) {
@@ -227,10 +224,10 @@ impl<'a> Confirmations<'a> {
 
     /// Marks the nodes that wait in vain, because those around them do not pass the policy on.
     fn find_the_shielded(&mut self, map: &FleetMap) {
-        use Reason::{Conflict, Newer, NoKeys, OldRelease, Refused};
+        use Reason::{Conflict, Newer, NoKeys, Refused};
         let blocks = |id: &u16| {
             !self.names.contains_key(id)
-                || matches!(self.lacks.get(id), Some((OldRelease | NoKeys | Refused | Conflict | Newer, _)))
+                || matches!(self.lacks.get(id), Some((NoKeys | Refused | Conflict | Newer, _)))
         };
         let (blocking, passing): (BTreeSet<_>, _) = map.nodes.iter().map(|it| it.id).partition(blocks);
         let reached = map.reach(self.entry, &passing);

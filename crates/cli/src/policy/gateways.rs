@@ -2,40 +2,30 @@
 //!
 //! The others go on serving such a network. But its machines keep their router, and no node takes its packets from there.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use ipnet::IpNet;
+use neap_api::control::Daemon;
 use neap_api::control::errand::{Errand, Replies};
-use neap_api::control::{self, Daemon};
 use neap_config::policy::Policy;
 use neap_packet::is_default;
 
-use super::hazards::Survey;
-use crate::map::questions::name;
+use super::survey::Survey;
+use crate::check::Check;
 
-/// An exit or an anycast node only answers, so one that is quiet now will have nothing to send.
-fn may_begin_to_send(prefix: IpNet) -> bool {
-    !is_default(prefix) && prefix.prefix_len() < prefix.max_prefix_len()
-}
-
-pub fn hazards(daemon: &dyn Daemon, survey: &Survey, policy: &Policy) -> Vec<String> {
+/// Neap cannot see which router a quiet machine has, so a gateway that sends nothing leaves a doubt.
+pub fn check(daemon: &dyn Daemon, survey: &Survey, policy: &Policy, check: &mut Check) {
     let left = survey.left_to_others(policy);
-    let nodes = BTreeSet::from_iter(left.iter().flat_map(|(_, node, keepers)| keepers.iter().chain([node])));
-    let ask = |&&node: &&u16| {
-        let sent: Vec<Replies> = control::ask_node(daemon, Some(node), Errand::Replies).ok()?;
-        Some((node, BTreeSet::from_iter(sent.iter().map(|it| it.prefix))))
-    };
-    let sources =
-        BTreeMap::from_iter(control::for_each(daemon, &Vec::from_iter(nodes), ask).into_iter().flatten());
-    let hazard = |(prefix, node, keepers): &(IpNet, u16, Vec<u16>)| {
-        let sends = |node| sources.get(node).map(|all| all.contains(prefix));
-        let has_other_router = keepers.iter().any(|it| sends(it) == Some(true));
-        let verb = match sends(node) {
-            Some(true) => "sends",
-            Some(false) if has_other_router || !may_begin_to_send(*prefix) => return None,
-            _ => "may send",
-        };
-        Some(format!("{prefix} {verb} through {}, and that would be refused", name(&survey.map, *node)))
-    };
-    left.iter().filter_map(hazard).collect()
+    let nodes = left.iter().map(|it| it.1);
+    let sent = check.ask::<Vec<Replies>>(daemon, &survey.map, nodes, &Errand::Replies, "what they send");
+    for (prefix, node) in left {
+        let words =
+            |verb| format!("{prefix} {verb} through {}, and that would be refused", survey.map.name(node));
+        // An exit only answers its clients, and a drained anycast node is given no new ones.
+        let only_answers = is_default(prefix)
+            || prefix.prefix_len() == prefix.max_prefix_len()
+                && survey.live().any(|it| it.id == node && it.drained);
+        if sent.get(&node).into_iter().flatten().any(|it| it.prefix == prefix) {
+            check.hazards.push(words("sends"));
+        } else if !only_answers {
+            check.doubts.push(words("may send"));
+        }
+    }
 }

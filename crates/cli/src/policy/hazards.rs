@@ -3,30 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
+use neap_api::control::Daemon;
 use neap_api::control::errand::{Carried, Errand};
 use neap_api::control::policy::{NO_POLICY_YET, hex};
 use neap_api::control::tenants::digest_text;
-use neap_api::control::{self, Daemon, Route, Status};
-use neap_api::map::{FleetMap, Node, NodeState};
 use neap_api::text::Plain;
 use neap_config::policy::Policy;
 use neap_core::NodeId;
 use neap_packet::{PRIVATE, Tenant, TenantRules, is_default};
 
+use super::survey::{Survey, around};
 use super::tenants::Comparison;
-
-/// The fleet as one daemon finds it.
-pub struct Survey {
-    pub status: Status,
-    pub routes: Vec<Route>,
-    pub map: FleetMap,
-    /// The policy that is in force on that daemon.
-    pub held: Option<Policy>,
-    /// The nodes that are cut off because they hold another of that version. A later one would still reach them.
-    pub conflicting: BTreeSet<u16>,
-    /// Nodes, each with a network that it announces only until its first policy comes.
-    pub carried: BTreeSet<(u16, IpNet)>,
-}
+use crate::check::Check;
 
 /// A prefix that a live node announces.
 struct Announced<'a> {
@@ -38,8 +26,8 @@ struct Announced<'a> {
 }
 
 impl Survey {
-    /// One line for each thing that should be meant. The `presumed` nodes count as announcing what their policy says.
-    pub fn hazards(&self, new: &Policy, presumed: &BTreeSet<u16>) -> Vec<String> {
+    /// Finds all that needs no further question. The `presumed` nodes count as announcing what their policy says.
+    pub fn check(&self, new: &Policy, presumed: &BTreeSet<u16>) -> Check {
         let revoked = self.revoked(new);
         let stranded = self.stranded(&revoked);
         let mut lines = Vec::new();
@@ -68,44 +56,36 @@ impl Survey {
             }
         }
         lines.extend(self.diverted(new, &announced));
-        lines.extend(self.held.iter().flat_map(|held| without_a_way(held, new, &announced)));
-        lines.extend(self.unknown_keys(new, &revoked));
         lines.extend(self.rivals(new));
         lines.extend(self.held.as_ref().and_then(|held| unguarded(held, new)));
         if self.held.as_ref().is_some_and(Policy::lists_an_exit) && !new.lists_an_exit() {
             lines.push("it lists no exit, so clients may send their Internet traffic unencrypted".into());
         }
-        lines
+        let doubts = self.held.iter().flat_map(|held| without_a_way(held, new, &announced));
+        Check { hazards: lines, doubts: doubts.chain(self.unknown_keys(new, &revoked)).collect() }
     }
 
-    /// Each prefix that a live node would no longer announce, with that node and the others that still would.
-    pub fn left_to_others(&self, new: &Policy) -> Vec<(IpNet, u16, Vec<u16>)> {
+    /// Each prefix that a live node would no longer announce, with that node, if another still would.
+    pub fn left_to_others(&self, new: &Policy) -> Vec<(IpNet, u16)> {
         let revoked = self.revoked(new);
         let announced = self.announced(new, |id| !revoked.contains(&id));
-        let mut keepers = BTreeMap::<_, Vec<_>>::new();
-        announced
-            .iter()
-            .filter(|it| it.is_kept)
-            .for_each(|it| keepers.entry(it.prefix).or_default().push(it.id));
+        let kept = kept_prefixes(&announced);
         let was_allowed = |it: &Announced<'_>| {
             self.held.as_ref().is_none_or(|held| held.origins.allow(NodeId(it.id), it.prefix))
         };
         let taken = announced.iter().filter(|it| !it.is_kept && was_allowed(it));
-        taken.filter_map(|it| Some((it.prefix, it.id, keepers.get(&it.prefix)?.clone()))).collect()
+        taken.filter(|it| kept.contains(&it.prefix)).map(|it| (it.prefix, it.id)).collect()
     }
 
     /// A network that a first policy allows and does not list may be in its node's own file, or have left that.
-    pub fn ask_what_is_carried(&mut self, daemon: &dyn Daemon, new: &Policy) {
+    pub fn ask_what_is_carried(&mut self, daemon: &dyn Daemon, new: &Policy, check: &mut Check) {
         let listed = BTreeSet::from_iter(new.prefixes().map(|(member, prefix)| (&member.name, prefix)));
         let announced = self.announced(new, |_| true);
         let unlisted = announced.iter().filter(|it| it.is_kept && !listed.contains(&(it.name, it.prefix)));
-        let nodes = Vec::from_iter(BTreeSet::from_iter(unlisted.map(|it| it.id)));
-        let ask = |&node: &u16| {
-            let Carried { networks } =
-                control::ask_node(daemon, Some(node), Errand::Carried).unwrap_or_default();
-            Vec::from_iter(networks.into_iter().map(|it| (node, it)))
-        };
-        self.carried = control::for_each(daemon, &nodes, ask).into_iter().flatten().collect();
+        let topic = "which networks have left their files";
+        let answers = check.ask(daemon, &self.map, unlisted.map(|it| it.id), &Errand::Carried, topic);
+        let networks = |(node, Carried { networks })| networks.into_iter().map(move |it| (node, it));
+        self.carried = answers.into_iter().flat_map(networks).collect();
     }
 
     /// A first policy parts nothing if the daemon has those tenants already, from its former file, or carries no
@@ -115,30 +95,6 @@ impl Survey {
         self.held.is_some()
             || !is_waiting
                 && self.status.tenants.digest != TenantRules::new(tenants).digest().map(digest_text)
-    }
-
-    pub fn live(&self) -> impl Iterator<Item = &Node> {
-        self.map.nodes.iter().filter(|node| node.state != NodeState::Unreachable)
-    }
-
-    /// The live nodes whose ids or keys the policy revokes.
-    pub fn revoked(&self, new: &Policy) -> BTreeSet<u16> {
-        let keys: Vec<_> = new.revoked_keys.iter().map(ToString::to_string).collect();
-        let has_key = |node: &Node| {
-            node.key_start.as_ref().is_some_and(|start| keys.iter().any(|it| it.starts_with(start)))
-        };
-        self.live()
-            .filter(|it| new.revoked_ids.contains_key(&NodeId(it.id)) || has_key(it))
-            .map(|it| it.id)
-            .collect()
-    }
-
-    /// The nodes that the daemon reaches only by way of these.
-    pub fn stranded(&self, revoked: &BTreeSet<u16>) -> BTreeSet<u16> {
-        let relays: BTreeSet<_> = self.live().filter(|it| !it.never_transit).map(|it| it.id).collect();
-        let [before, after] =
-            [&relays, &(&relays - revoked)].map(|relays| self.map.reach(self.status.id, relays));
-        &(&before - &after) - revoked
     }
 
     fn announced(&self, new: &Policy, stays: impl Fn(u16) -> bool) -> Vec<Announced<'_>> {
@@ -312,11 +268,6 @@ fn gives(policy: &Policy, id: u16, network: IpNet) -> bool {
 
 fn has_address(policy: &Policy, id: u16, address: IpNet) -> bool {
     policy.nodes.get(&NodeId(id)).is_some_and(|member| member.addresses.contains(&address))
-}
-
-/// The prefix, and then each shorter one that contains it.
-pub fn around(prefix: IpNet) -> impl Iterator<Item = IpNet> {
-    std::iter::successors(Some(prefix), IpNet::supernet)
 }
 
 /// No option makes a node give up a revocation that the new policy's author never saw.

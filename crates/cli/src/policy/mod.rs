@@ -5,6 +5,7 @@ pub mod confirm;
 pub mod conflicts;
 pub mod gateways;
 pub mod hazards;
+pub mod survey;
 pub mod tenants;
 pub mod trust;
 pub mod underlay;

@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::{IpAdd, IpNet};
+use neap_api::control::Daemon;
 use neap_api::control::errand::{Errand, Wrapped};
-use neap_api::control::{self, Daemon};
 use neap_api::text::Plain;
 use neap_config::policy::Policy;
 use neap_packet::{PRIVATE, Tenant, TenantRules, is_default};
 
-use super::hazards::{Survey, around};
-use super::underlay::{ASK_FOR, list};
+use super::survey::{Survey, around};
+use crate::check::Check;
 
 pub struct Comparison {
     old: TenantRules,
@@ -39,8 +39,8 @@ fn vni_edges(rules: [&TenantRules; 2]) -> BTreeSet<u32> {
 }
 
 /// Any tenant may be using a VNI that none owns. So if the policy gives such a one away, the nodes are asked for their flows.
-pub fn taken_vnis(daemon: &dyn Daemon, survey: &Survey, policy: &Policy) -> Vec<String> {
-    let Some(held) = &survey.held else { return Vec::new() };
+pub fn check_vnis(daemon: &dyn Daemon, survey: &Survey, policy: &Policy, check: &mut Check) {
+    let Some(held) = &survey.held else { return };
     let change = Comparison::new(&held.tenants, &policy.tenants, &BTreeSet::new());
     let closes_to_others = |&vni: &u32| {
         let taker = change.new.vni_owner(vni).filter(|_| change.old.vni_owner(vni).is_none());
@@ -49,22 +49,16 @@ pub fn taken_vnis(daemon: &dyn Daemon, survey: &Survey, policy: &Policy) -> Vec<
         })
     };
     if !vni_edges([&change.old, &change.new]).iter().any(closes_to_others) {
-        return Vec::new();
+        return;
     }
-    let (nodes, end) = (Vec::from_iter(survey.live()), daemon.now() + ASK_FOR);
-    let answers = control::for_each(daemon, &nodes, |node| {
-        (daemon.now() < end)
-            .then(|| control::ask_node::<Vec<Wrapped>>(daemon, Some(node.id), Errand::Wrapped).ok())?
-    });
-    let cut = answers.iter().flatten().flatten().filter(|it| change.cuts(it.addresses, Some(it.vni)));
+    let nodes = survey.live().map(|it| it.id);
+    let answers =
+        check.ask::<Vec<Wrapped>>(daemon, &survey.map, nodes, &Errand::Wrapped, "which VNIs are in use");
+    let cut = answers.values().flatten().filter(|it| change.cuts(it.addresses, Some(it.vni)));
     let lines = BTreeMap::from_iter(cut.map(|it| (it.vni, it.addresses))).into_iter();
     let lines = lines
         .map(|(vni, [from, to])| format!("VNI {vni} is in use from {from} to {to}, and would be refused"));
-    let silent = nodes.iter().zip(&answers).filter(|it| it.1.is_none());
-    let silent: Vec<_> = silent.map(|it| Plain(&it.0.name).to_string()).collect();
-    let unknown =
-        (!silent.is_empty()).then(|| format!("these did not say which VNIs are in use: {}", list(&silent)));
-    lines.chain(unknown).collect()
+    check.hazards.extend(lines);
 }
 
 impl Comparison {

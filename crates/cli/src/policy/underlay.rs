@@ -5,21 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::time::Duration;
 
 use ipnet::IpNet;
-use neap_api::control::errand::{self, Errand, Underlay};
-use neap_api::control::{self, Daemon, Error};
-use neap_api::text::Plain;
+use neap_api::control::Daemon;
+use neap_api::control::errand::{Errand, Underlay};
 use neap_config::policy::Policy;
 use neap_core::NodeId;
 use neap_packet::is_default;
 
-use super::hazards::{Survey, around};
-
-/// No node is asked later than this.
-pub(super) const ASK_FOR: Duration = Duration::from_secs(120);
-const MOST_NAMED: usize = 8;
+use super::survey::{Survey, around};
+use crate::check::{Check, list};
 
 struct Networks {
     /// Those that are routed already.
@@ -57,28 +52,15 @@ impl Networks {
 }
 
 /// One line for each such network. It asks the nodes that have `interface` tunnels, if there is any new network.
-pub fn hazards(daemon: &dyn Daemon, survey: &Survey, policy: &Policy) -> Vec<String> {
+pub fn check(daemon: &dyn Daemon, survey: &Survey, policy: &Policy, check: &mut Check) {
     let networks = Networks::of(survey, policy);
     let is_concerned = |id: &u16| {
         !networks.new.is_empty() && policy.nodes.get(&NodeId(*id)).is_some_and(|it| it.has_interfaces)
     };
-    let asked: Vec<_> = survey.live().map(|it| it.id).filter(is_concerned).collect();
-    let end = daemon.now() + ASK_FOR;
-    let ask = |&id: &u16| {
-        (daemon.now() < end).then(|| control::ask_node::<Underlay>(daemon, Some(id), Errand::Underlay))
-    };
-    let name = |id: u16| Plain(&policy.nodes[&NodeId(id)].name).to_string();
-    let (mut hosts, mut silent) = (BTreeMap::new(), Vec::new());
-    for (&id, answer) in asked.iter().zip(control::for_each(daemon, &asked, ask)) {
-        match answer {
-            Some(Ok(host)) => _ = hosts.insert(id, host),
-            // Version 0.3.0 does not tell its addresses, but it would route the new network too.
-            Some(Err(Error::Refused(why))) if why == errand::UNKNOWN => {
-                _ = hosts.insert(id, Underlay::default())
-            }
-            _ => silent.push(name(id)),
-        }
-    }
+    let asked = survey.live().map(|it| it.id).filter(is_concerned);
+    let topic = "whether their `interface` tunnels end in a new network";
+    let hosts = check.ask::<Underlay>(daemon, &survey.map, asked, &Errand::Underlay, topic);
+    let name = |id| survey.map.name(id);
     let tunnels: BTreeSet<_> =
         survey.map.tunnels.iter().filter_map(|it| Some((it.from_id, it.to_id?))).collect();
     let mut taken = BTreeMap::<_, Vec<_>>::new();
@@ -106,15 +88,5 @@ pub fn hazards(daemon: &dyn Daemon, survey: &Survey, policy: &Policy) -> Vec<Str
     let lines = taken.iter().map(|(network, ends)| {
         format!("{network} would end any `interface` tunnel to {}, and no undo could cross it", list(ends))
     });
-    let unknown = (!silent.is_empty()).then(|| {
-        format!("these did not say whether their `interface` tunnels end in a new network: {}", list(&silent))
-    });
-    lines.chain(unknown).collect()
-}
-
-pub(super) fn list(items: &[String]) -> String {
-    match items.split_at(items.len().min(MOST_NAMED)) {
-        (named, []) => named.join(", "),
-        (named, more) => format!("{} and {} more", named.join(", "), more.len()),
-    }
+    check.hazards.extend(lines);
 }

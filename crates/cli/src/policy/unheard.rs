@@ -8,8 +8,8 @@ use neap_api::control::policy::hex;
 use neap_api::text::Plain;
 use neap_config::policy::Policy;
 
-use super::hazards::Survey;
-use super::underlay::list;
+use super::survey::Survey;
+use crate::check::list;
 
 impl Survey {
     /// Whether the daemon hears no other node, and so cannot tell whether any is dead.
@@ -69,8 +69,8 @@ impl Survey {
             unheard.partition(|(id, _)| new.revoked_ids.contains_key(id));
         lines.extend(revoked.iter().map(|(_, it)| format!("{} would be revoked", Plain(&it.name))));
         if !others.is_empty() {
-            let certain = BTreeSet::from_iter(self.hazards(new, &BTreeSet::new()));
-            let possible = self.hazards(new, &others.iter().map(|(id, _)| id.0).collect());
+            let certain = BTreeSet::from_iter(self.check(new, &BTreeSet::new()).lines());
+            let possible = self.check(new, &others.iter().map(|(id, _)| id.0).collect()).lines();
             lines.extend(possible.into_iter().filter(|it| !certain.contains(it)));
             if revoked.is_empty() && held.is_some_and(|it| !new.revoked_keys.is_subset(&it.revoked_keys)) {
                 lines.push("a node may still use a key that would be revoked".into());

@@ -118,7 +118,7 @@ impl Fleet {
         let file = self.path("out/fleet.policy");
         let line =
             Line::parse_from(["apply", file.to_str().unwrap()].into_iter().chain(options.split_whitespace()));
-        let job = self.network.spawn(node, move |daemon| apply::apply(daemon, &line.args, &|_| {}));
+        let job = self.network.spawn(node, move |daemon| apply::apply(daemon, &line.args, &|_| {}).0);
         self.network.finish(job)
     }
 

@@ -1,6 +1,7 @@
 //! `neap apply` asks for `--force` whenever a policy may cut live traffic off, and not otherwise.
 
 use neap_cli::apply::Reason;
+use neap_cli::check::Verdict;
 use neap_core::Span;
 
 use super::Fleet;
@@ -182,12 +183,12 @@ fn a_first_policy_that_lacks_a_network_which_has_left_a_nodes_file_must_be_meant
 }
 
 #[test]
-#[should_panic(expected = "known issue: 0.4.0 does not tell which networks have left its file")]
 fn so_it_must_if_that_node_cannot_be_asked() {
     let mut fleet = taking_up_a_policy(false);
     fleet.network.wire(1, 2).alter(|it| crate::tenants::relays::garble(&mut it.bytes, "carried"));
-    let is_applied = fleet.apply_on(1, "").applied;
-    assert!(!is_applied, "known issue: 0.4.0 does not tell which networks have left its file");
+    let report = fleet.apply_on(1, "");
+    assert_eq!((report.applied, report.verdict), (false, Some(Verdict::Unknown)));
+    assert_eq!(report.doubts, ["these did not say which networks have left their files: node2"]);
 }
 
 #[test]
@@ -248,8 +249,8 @@ fn a_node_that_has_just_stopped_is_not_said_to_refuse_a_revocation() {
 }
 
 #[test]
-fn a_network_is_taken_from_one_of_its_gateways_unforced_only_if_it_does_not_send_through_that() {
-    for router in [2, 3] {
+fn taking_a_network_from_a_gateway_is_unsafe_if_it_sends_through_that_and_else_unknown() {
+    for (router, verdict, verb) in [(2, Verdict::Unknown, "may send"), (3, Verdict::Unsafe, "sends")] {
         let mut fleet = Fleet::running(3, &[(1, 2), (1, 3)], true);
         fleet.set(2, LAN);
         let without_the_third = fleet.inventory.clone();
@@ -260,14 +261,14 @@ fn a_network_is_taken_from_one_of_its_gateways_unforced_only_if_it_does_not_send
         fleet.network.run_for(Span::secs(5));
         fleet.inventory = without_the_third;
         let report = fleet.apply_on(1, "");
-        assert_eq!(report.applied, router == 2);
-        assert!(report.hazards.iter().all(|it| it.starts_with("10.1.0.0/24 sends through node3")));
+        assert_eq!((report.applied, report.verdict), (false, Some(verdict)));
+        assert_eq!(report.hazards, [format!("10.1.0.0/24 {verb} through node3, and that would be refused")]);
     }
 }
 
 #[test]
 fn a_quiet_network_may_send_through_any_of_its_gateways() {
-    for (prefix, hazards) in [("10.1.0.0/24", 1), ("0.0.0.0/0", 0)] {
+    for (prefix, hazards) in [("10.1.0.0/24", 1), ("10.1.0.9/32", 1), ("0.0.0.0/0", 0)] {
         let (mut fleet, line) =
             (Fleet::running(3, &[(1, 2), (1, 3)], true), format!("config.announce = ['{prefix}']"));
         fleet.set(2, &line);
@@ -278,12 +279,11 @@ fn a_quiet_network_may_send_through_any_of_its_gateways() {
         fleet.inventory = without_the_third;
         let report = fleet.apply_on(1, "");
         assert_eq!((report.applied, report.hazards.len()), (hazards == 0, hazards), "{prefix}");
-        assert!(report.hazards.iter().all(|it| it.starts_with("10.1.0.0/24 may send through node3")));
+        assert!(report.hazards.iter().all(|it| it.starts_with(&format!("{prefix} may send through node3"))));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: quiet machines lose their router")]
 fn so_may_its_quiet_machines_while_others_send_through_another() {
     let mut fleet = Fleet::running(3, &[(1, 2), (1, 3)], true);
     fleet.set(2, LAN);
@@ -297,7 +297,7 @@ fn so_may_its_quiet_machines_while_others_send_through_another() {
     }
     fleet.network.run_for(Span::secs(30));
     fleet.inventory = without_the_third;
-    assert!(!fleet.apply_on(1, "").applied, "known issue: quiet machines lose their router");
+    assert!(!fleet.apply_on(1, "").applied);
 }
 
 /// The LAN has the gateways 2 and 3, and sends through one. The inventory no longer gives it to node 3.

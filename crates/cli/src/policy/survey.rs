@@ -1,0 +1,53 @@
+//! What the checks of a policy know of the fleet.
+
+use std::collections::BTreeSet;
+
+use ipnet::IpNet;
+use neap_api::control::{Route, Status};
+use neap_api::map::{FleetMap, Node, NodeState};
+use neap_config::policy::Policy;
+use neap_core::NodeId;
+
+/// The fleet as one daemon finds it.
+pub struct Survey {
+    pub status: Status,
+    pub routes: Vec<Route>,
+    pub map: FleetMap,
+    /// The policy that is in force on that daemon.
+    pub held: Option<Policy>,
+    /// The nodes that are cut off because they hold another of that version. A later one would still reach them.
+    pub conflicting: BTreeSet<u16>,
+    /// Nodes, each with a network that it announces only until its first policy comes.
+    pub carried: BTreeSet<(u16, IpNet)>,
+}
+
+impl Survey {
+    pub fn live(&self) -> impl Iterator<Item = &Node> {
+        self.map.nodes.iter().filter(|node| node.state != NodeState::Unreachable)
+    }
+
+    /// The live nodes whose ids or keys the policy revokes.
+    pub fn revoked(&self, new: &Policy) -> BTreeSet<u16> {
+        let keys: Vec<_> = new.revoked_keys.iter().map(ToString::to_string).collect();
+        let has_key = |node: &Node| {
+            node.key_start.as_ref().is_some_and(|start| keys.iter().any(|it| it.starts_with(start)))
+        };
+        self.live()
+            .filter(|it| new.revoked_ids.contains_key(&NodeId(it.id)) || has_key(it))
+            .map(|it| it.id)
+            .collect()
+    }
+
+    /// The nodes that the daemon reaches only by way of these.
+    pub fn stranded(&self, revoked: &BTreeSet<u16>) -> BTreeSet<u16> {
+        let relays: BTreeSet<_> = self.live().filter(|it| !it.never_transit).map(|it| it.id).collect();
+        let [before, after] =
+            [&relays, &(&relays - revoked)].map(|relays| self.map.reach(self.status.id, relays));
+        &(&before - &after) - revoked
+    }
+}
+
+/// The prefix, and then each shorter one that contains it.
+pub fn around(prefix: IpNet) -> impl Iterator<Item = IpNet> {
+    std::iter::successors(Some(prefix), IpNet::supernet)
+}
