@@ -22,6 +22,8 @@ impl Config {
             transit,
             drained,
             filter,
+            ranges,
+            exit_check,
             table,
             metrics,
             device,
@@ -97,6 +99,8 @@ impl Config {
             ("accept_sources", filter.accept_sources != old.filter.accept_sources),
             ("may_announce", filter.origins != old.filter.origins),
             ("protect", filter.protect != old.filter.protect),
+            ("ranges", *ranges != old.ranges),
+            ("exit_check", *exit_check != old.exit_check),
         ];
         let mut changes: Vec<_> =
             free.iter().filter(|it| it.1).map(|(key, _)| format!("changed {key}")).collect();

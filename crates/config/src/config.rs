@@ -10,6 +10,7 @@ use neap_api::text::Plain;
 use neap_core::{NodeId, Record, Roles};
 use neap_packet::{Class, Filter, Refusal, Tenant};
 
+use crate::exit_check::ExitCheck;
 use crate::peer::{Encryption, PeerConfig, PeerKind};
 use crate::policy::{Policy, Signer};
 use crate::tenants;
@@ -48,6 +49,10 @@ pub struct Config {
     /// Drained for as long as the configuration says so.
     pub drained: bool,
     pub filter: Filter,
+    /// The overlay's address space as it is declared. See [`Self::sealed_ranges`].
+    pub ranges: Vec<IpNet>,
+    /// What must answer through an exit, for this node to prefer that exit.
+    pub exit_check: Vec<ExitCheck>,
     /// The kernel table that takes the routes to other nodes.
     pub table: u32,
     pub metrics: Metrics,

@@ -45,6 +45,10 @@ struct RawConfig {
     #[serde(default)]
     protect: Vec<Text>,
     #[serde(default)]
+    ranges: Vec<Text>,
+    #[serde(default)]
+    exit_check: Vec<Text>,
+    #[serde(default)]
     accept_sources: Vec<Text>,
     may_announce: Option<BTreeMap<Text, Vec<Text>>>,
     #[serde(default)]
@@ -224,6 +228,8 @@ impl Source<'_> {
                 origins: raw.may_announce.map(|it| self.origins(&it).map(Arc::new)).transpose()?,
                 ..Filter::default()
             },
+            ranges: self.ranges(&raw.ranges)?,
+            exit_check: self.exit_check(&raw.exit_check)?,
             mtu: mtu.unwrap_or(DEFAULT_MTU),
             tcp_mtu: mtu.unwrap_or(DEFAULT_TCP_MTU),
             transit: raw.transit.unwrap_or(true),
@@ -251,6 +257,7 @@ impl Source<'_> {
                 self.error(None, format!("policy_keys needs a directory to store the policy in; {remedy}"))
             );
         }
+        self.check_ranges_spare_peers(&raw.ranges, &config)?;
         if config.record().prefixes.len() > MAX_PREFIXES {
             let message =
                 format!("addresses and announce: over {MAX_PREFIXES} together; use shorter prefixes");

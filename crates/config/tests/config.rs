@@ -50,6 +50,32 @@ fn an_address_is_announced_as_one_host() {
 }
 
 #[test]
+fn a_bad_range_or_target_is_refused_with_its_cause() {
+    let peer = "[[peer]]\nname = \"hub\"\nendpoint = \"10.1.2.9\"\npublic_key = \"hSDwCYkwp1R0i33ctD73Wg2/Og0mOBr066SpjqqbTmo=\"";
+    let with = |line: &str| parse(&format!("{line}\nprivate_key_file = \"key\"\n{CLEAN}{peer}"));
+    for (line, cause) in [
+        ("ranges = ['0.0.0.0/0']", "is a default route"),
+        ("ranges = ['2000::/3']", "is a default route"),
+        ("ranges = ['10.44.0.1/16']", "write 10.44.0.0/16"),
+        ("ranges = ['224.0.0.0/8']", "cannot be routed"),
+        ("ranges = ['10.0.0.0/8']", "holds 10.1.2.9, where fra-01 calls its peer hub"),
+        ("exit_check = ['example.net:443']", "is no address"),
+        ("exit_check = ['192.0.2.0/24']", "is no address"),
+        ("exit_check = ['192.0.2.1:0']", "has the port 0"),
+        ("exit_check = ['127.0.0.1']", "cannot lie behind an exit"),
+        (&format!("exit_check = {:?}", ["192.0.2.1"; 9]), "up to 8"),
+    ] {
+        let error = with(line).unwrap_err();
+        assert!(error.starts_with("neap.toml:1:") && error.contains(cause), "{error}");
+    }
+    let config = with("ranges = ['10.0.0.0/14']\nprotect = ['10.1.0.0/16']").unwrap();
+    assert!(config.sealed_ranges().iter().map(ToString::to_string).eq(["10.0.0.0/16", "10.2.0.0/15"]));
+    let targets = ["192.0.2.53", "2001:db8::53", "198.51.100.1:443", "[2001:db8::1]:443"];
+    let config = with(&format!("exit_check = {targets:?}")).unwrap();
+    assert!(config.exit_check.iter().map(ToString::to_string).eq(targets));
+}
+
+#[test]
 fn errors_name_the_file_the_field_and_the_remedy() {
     let cases = [
         (CLEAN.replace("addresses", "adresses"), ["neap.toml:3:", "unknown field `adresses`", "`addresses`"]),
