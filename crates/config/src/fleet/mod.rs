@@ -4,11 +4,14 @@
 
 mod claims;
 mod doors;
+mod files;
 mod ids;
 mod inventory;
+mod members;
 mod reach;
 mod roster;
 mod signing;
+mod tables;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -18,8 +21,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use self::files::MARK;
 use self::ids::Ids;
-use self::inventory::{Fleet, MARK};
+use self::inventory::Fleet;
 use self::signing::Signing;
 use crate::config::Config;
 use crate::disk::replace_among_others;

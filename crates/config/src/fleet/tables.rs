@@ -1,0 +1,83 @@
+//! The inventory's tables, as they are written.
+
+use serde::Deserialize;
+use toml::{Spanned, Table, Value};
+
+use super::signing::RawPolicy;
+use crate::keys::PublicKey;
+use crate::source::Text;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Inventory {
+    #[serde(default)]
+    pub networks: Vec<Text>,
+    pub interface: Option<String>,
+    #[serde(default)]
+    pub config: Table,
+    #[serde(default)]
+    pub site: Vec<Site>,
+    #[serde(default)]
+    pub node: Vec<Node>,
+    #[serde(default)]
+    pub tunnel: Vec<Tunnel>,
+    /// As they are to be copied into each configuration.
+    #[serde(default)]
+    pub class: Vec<Value>,
+    #[serde(default)]
+    pub tenant: Vec<Value>,
+    pub policy: Option<RawPolicy>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[site]] table")]
+pub struct Site {
+    pub name: Text,
+    #[serde(default)]
+    pub mesh: bool,
+    pub transit: Option<bool>,
+    pub drained: Option<bool>,
+    pub may_announce: Option<Vec<Text>>,
+    #[serde(default)]
+    pub config: Table,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[node]] table")]
+pub struct Node {
+    pub name: Text,
+    pub site: Option<Text>,
+    pub id: Option<Spanned<i64>>,
+    pub public_key: Option<Text>,
+    pub next_public_key: Option<Text>,
+    pub endpoint: Option<Text>,
+    #[serde(default)]
+    pub revoked: bool,
+    pub transit: Option<bool>,
+    pub drained: Option<bool>,
+    pub may_announce: Option<Vec<Text>>,
+    #[serde(default)]
+    pub config: Table,
+}
+
+impl Node {
+    pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
+        let keys = [&self.public_key, &self.next_public_key].into_iter().flatten();
+        keys.filter_map(|key| PublicKey::parse(key.get_ref()))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[tunnel]] table")]
+pub struct Tunnel {
+    pub a: Text,
+    pub b: Text,
+    /// Tells it from the other tunnels between the same nodes.
+    pub name: Option<Text>,
+    pub interface: Option<String>,
+    pub a_endpoint: Option<Text>,
+    pub b_endpoint: Option<Text>,
+    pub a_bind: Option<Text>,
+    pub b_bind: Option<Text>,
+    pub bandwidth: Option<Spanned<Value>>,
+}
