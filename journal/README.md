@@ -139,6 +139,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Making the simulator fast](simulator-speed.md)
 - [An unkind underlay in the tunnel model and the simulator](simulator-underlay.md)
 - [Hosts and restless lines in the simulator](simulated-hosts.md)
+- [Shapers, classes and picky faults in the simulator](simulator-at-peak.md)
 - [What if this fails?](sweep.md)
 - [Making and removing a thousand hosts](lab-sandbox.md)
 - [Tests that failed by chance](chance-failures.md)

@@ -38,7 +38,7 @@ impl<'a> Causes<'a> {
         let [path, sending, queues, hosts] = [(); 4].map(|()| Period::new(timeline.last_minute()));
         Self {
             ideal: Ideal::new(&timeline),
-            shortest: Ideal::with_sizes(scenario, |_| 0),
+            shortest: Ideal::with_kinds(scenario, |_| 0.into()),
             parts: ByCause { path, sending, queues, hosts },
             timeline,
         }

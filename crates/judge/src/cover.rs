@@ -38,7 +38,7 @@ impl Cover {
         self.delays.extend(arrived.filter(|_| is_near_event).map(|at| (sent, at.saturating_sub(sent))));
         // The egress drops an original that its copy has overtaken, although its path works.
         let reached_egress = |&[from, to]: &[Hop; 2]| {
-            let works = |dir| timeline.failed_since(dir, timeline.bytes(flow), last_seen).is_none();
+            let works = |dir| timeline.failed_since(dir, timeline.kind(flow), last_seen).is_none();
             to.node() == timeline.scenario.flows[flow].to
                 && timeline.scenario.dir(from.node(), to).is_some_and(works)
         };

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hdrhistogram::Histogram;
-use neap_scenario::{MILLISECOND, Nanos, SECOND, to_seconds};
+use neap_scenario::{Flow, MILLISECOND, Nanos, Priority, SECOND, to_seconds};
 
 use crate::ideal::Best;
 use crate::period::{Period, histogram, quantile_ms, record};
@@ -34,6 +34,8 @@ pub struct Delivery {
     pub overall: Period,
     pub last_minute: Period,
     pub protected: Protected,
+    /// The flows of high priority over the time of `overall`, if there are any.
+    pub high: Option<Period>,
 }
 
 impl Delivery {
@@ -47,13 +49,19 @@ impl Delivery {
             overall: Period::new(OVERALL_FROM..timeline.scenario.duration),
             last_minute: Period::new(timeline.last_minute()),
             protected: Protected::new(timeline.scenario, OVERALL_FROM),
+            high: (timeline.scenario.flows.iter().any(|flow| flow.priority == Priority::High))
+                .then(|| Period::new(OVERALL_FROM..timeline.scenario.duration)),
         }
     }
 
     /// The sample must lie before the end.
-    pub fn add(&mut self, sample: &Sample, spread: Nanos, best: Best, is_protected: bool) {
+    pub fn add(&mut self, sample: &Sample, spread: Nanos, best: Best, flow: &Flow) {
         self.overall.add_bits(sample);
-        self.protected.period(is_protected).into_iter().for_each(|period| period.add_bits(sample));
+        let mut classes = [
+            self.protected.period(flow.protect),
+            self.high.as_mut().filter(|_| flow.priority == Priority::High),
+        ];
+        classes.iter_mut().flatten().for_each(|period| period.add_bits(sample));
         let lost = sample.sent_bits - sample.delivered_bits;
         self.lost_bits += lost;
         // Fluid is sent throughout its span, a packet at one moment.
@@ -82,7 +90,7 @@ impl Delivery {
             );
             self.overall.add(part, delay, best.delay());
             self.last_minute.add(part, delay, best.delay());
-            if let Some(period) = self.protected.period(is_protected) {
+            for period in classes.iter_mut().flatten() {
                 period.add(part, delay, best.delay());
             }
         }

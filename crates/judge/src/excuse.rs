@@ -82,7 +82,7 @@ impl<'a> Record<'a> {
         let timeline = self.timeline;
         let upsets = timeline.upsets(during);
         let mut fastest = |below, time| {
-            search.fastest(ends, below, |dir| timeline.empty_delay(dir, timeline.packet_bytes, time))
+            search.fastest(ends, below, |dir| timeline.empty_delay(dir, timeline.packet_bytes.into(), time))
         };
         let Some(first) = upsets.first() else { return false };
         let (delay, best) =
@@ -243,10 +243,11 @@ impl Route<'_> {
                     || track.was_dark(&lately)
                     || track.paths.during(lately.clone()).any(passes))
         };
-        let sizes =
-            self.record.flows_to[self.dest].iter().filter(is_its_own).map(|&flow| timeline.bytes(flow));
-        timeline.has_failed(dir, usize::MAX, at)
-            && timeline.has_failed(dir, sizes.max().unwrap_or(timeline.packet_bytes), at)
+        let own = self.record.flows_to[self.dest].iter().filter(is_its_own);
+        let mut kinds = own.map(|&flow| timeline.kind(flow));
+        let has_failed = |kind| timeline.has_failed(dir, kind, at);
+        has_failed(timeline.params(dir, at).worst_kind(usize::MAX))
+            && (has_failed(kinds.next().unwrap_or(timeline.packet_bytes.into())) || kinds.any(has_failed))
     }
 
     /// Whether a flow began in `during` that starts at the route's node or first passed through it.

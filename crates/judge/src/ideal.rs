@@ -1,9 +1,9 @@
 //! The best that the empty network could do for each flow at any moment: the least delay and the least loss.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use neap_scenario::{DirIx, FlowIx, Nanos, Network, SECOND, Scenario};
+use neap_scenario::{DirIx, FlowIx, Nanos, Network, PacketKind, SECOND, Scenario};
 
 use crate::distances::{DELAY_UNIT, Distances, INFINITE};
 use crate::terms::drops_most;
@@ -27,14 +27,14 @@ impl Best {
 }
 
 pub struct Ideal<'a> {
-    sizes: Vec<SameSize<'a>>,
+    kinds: Vec<SameKind<'a>>,
     /// The latest first.
     phases: VecDeque<(Range<Nanos>, Vec<Best>)>,
 }
 
-/// The flows whose packets have one size, and so the same best paths.
-struct SameSize<'a> {
-    bytes: usize,
+/// The flows whose packets are of one kind, and so the same best paths.
+struct SameKind<'a> {
+    kind: PacketKind,
     flows: Vec<FlowIx>,
     delays: Distances<'a>,
     losses: Distances<'a>,
@@ -42,19 +42,24 @@ struct SameSize<'a> {
 
 impl<'a> Ideal<'a> {
     pub fn new(timeline: &Timeline<'a>) -> Self {
-        Self::with_sizes(timeline.scenario, |flow| timeline.bytes(flow))
+        Self::with_kinds(timeline.scenario, |flow| timeline.kind(flow))
     }
 
-    pub fn with_sizes(scenario: &'a Scenario, bytes: impl Fn(FlowIx) -> usize) -> Self {
-        let mut by_size = BTreeMap::<_, Vec<_>>::new();
-        (0..scenario.flows.len()).for_each(|flow| by_size.entry(bytes(flow)).or_default().push(flow));
-        let same_size = |(bytes, flows)| SameSize {
-            bytes,
+    pub fn with_kinds(scenario: &'a Scenario, kind: impl Fn(FlowIx) -> PacketKind) -> Self {
+        // Ports make no difference unless one is ever blocked.
+        let blocked =
+            BTreeSet::from_iter(scenario.params_ever().filter_map(|(_, params)| params.blocked_port));
+        let kind =
+            |flow| PacketKind { port: kind(flow).port.filter(|it| blocked.contains(it)), ..kind(flow) };
+        let mut by_kind = BTreeMap::<_, Vec<_>>::new();
+        (0..scenario.flows.len()).for_each(|flow| by_kind.entry(kind(flow)).or_default().push(flow));
+        let same_kind = |(kind, flows)| SameKind {
+            kind,
             flows,
             delays: Distances::new(scenario),
             losses: Distances::new(scenario),
         };
-        Self { sizes: by_size.into_iter().map(same_size).collect(), phases: VecDeque::new() }
+        Self { kinds: by_kind.into_iter().map(same_kind).collect(), phases: VecDeque::new() }
     }
 
     /// `None` if the flow's ends are not alive and connected.
@@ -65,7 +70,7 @@ impl<'a> Ideal<'a> {
             let until = timeline.instants.get(phase).copied().unwrap_or(Nanos::MAX);
             let network = Network::at(timeline.scenario, at);
             let mut answers = vec![Best { delay_units: INFINITE, loss: 0.0 }; timeline.scenario.flows.len()];
-            self.sizes.iter_mut().for_each(|size| size.solve(&network, &mut answers));
+            self.kinds.iter_mut().for_each(|kind| kind.solve(&network, &mut answers));
             self.phases.retain(|phase| phase.0.end > at.saturating_sub(KEPT));
             self.phases.push_front((from..until, answers));
             0
@@ -74,16 +79,16 @@ impl<'a> Ideal<'a> {
     }
 }
 
-impl SameSize<'_> {
+impl SameKind<'_> {
     fn solve(&mut self, network: &Network, answers: &mut [Best]) {
-        let (scenario, bytes) = (network.scenario(), self.bytes);
+        let (scenario, kind) = (network.scenario(), self.kind);
         let flows = || self.flows.iter().map(|&index| (index, &scenario.flows[index]));
         let weights = |weigh: &dyn Fn(DirIx) -> f64| {
-            let usable = |dir| network.works(dir / 2) && !drops_most(network.params(dir), bytes);
+            let usable = |dir| network.works(dir / 2) && !drops_most(network.params(dir), kind);
             let weight = |dir| if usable(dir) { (weigh(dir).round() as u32).max(1) } else { INFINITE };
             (0..scenario.dirs()).map(weight).collect()
         };
-        let delay = |dir| network.params(dir).empty_delay(bytes);
+        let delay = |dir| network.params(dir).empty_delay(kind.bytes);
         self.delays.update(weights(&|dir| delay(dir) as f64 / DELAY_UNIT as f64), flows().map(|f| f.1.to));
 
         // Nearly always a path without loss exists, and no search is needed.

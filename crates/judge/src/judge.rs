@@ -15,7 +15,7 @@ use crate::ideal::Ideal;
 use crate::load::Loads;
 use crate::locality::Locality;
 use crate::paths::{Bounds, Search};
-use crate::report::{self, LastMinute, Overall, Series, Severe};
+use crate::report::{self, LastMinute, Overall, Series, Severe, SomeFlows};
 use crate::restart::Restarts;
 use crate::room::{Fullness, Room};
 use crate::routes::{Routes, Steered};
@@ -226,7 +226,7 @@ impl<'a> Judge<'a> {
         {
             self.locality.add(&self.timeline, &sample, self.tracks[flow].paths.latest());
             if !bulk {
-                self.delivery.add(&sample, spread, best, self.scenario.flows[flow].protect);
+                self.delivery.add(&sample, spread, best, &self.scenario.flows[flow]);
                 if self.setup.mode == Mode::Sim
                     && !self.scenario.flows[flow].protect
                     && delivered_bits < sent_bits * (1.0 - ROUNDING)
@@ -384,8 +384,7 @@ impl<'a> Judge<'a> {
         self.last_downs.insert(dir, at);
         let round_trip = self.timeline.params(dir, at).delay + self.timeline.params(dir ^ 1, at).delay;
         let since = at.saturating_sub(NOTICING + round_trip);
-        let passed_data =
-            |dir| self.timeline.lossy_parts(dir, self.timeline.largest_packet, since..at).is_empty();
+        let passed_data = |dir| self.timeline.parts_lossy_for_any(dir, since..at).is_empty();
         let worked =
             self.timeline.worked_throughout(dir / 2, since, at) && passed_data(dir) && passed_data(dir ^ 1);
         if at < self.scenario.duration && worked {
@@ -554,6 +553,11 @@ impl<'a> Judge<'a> {
                 bulk_mbit: self.bulk_bits / 1e6 / minute_s,
             },
             protected: self.delivery.protected.report(repairs.protected),
+            high: self
+                .delivery
+                .high
+                .as_ref()
+                .map(|it| SomeFlows { raw_loss: it.raw_loss(), excess_ms: it.excess() }),
             false_down_examples: self.false_downs.examples,
             sim: None,
             run: None,

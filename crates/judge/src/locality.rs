@@ -262,10 +262,10 @@ impl Locality {
             slow_since = Some(since..stay.during.end);
             if stay.during.end - since >= patience && too_long.is_none() {
                 let (name, since) = (flow_name(timeline.scenario, flow), to_seconds(since));
-                let (at, bytes) = (stay.during.start, timeline.bytes(flow));
+                let (at, kind) = (stay.during.start, timeline.kind(flow));
                 let own = paths
                     .at(at)
-                    .and_then(|it| it.dirs().map(|dir| timeline.empty_delay(dir, bytes, at)).sum());
+                    .and_then(|it| it.dirs().map(|dir| timeline.empty_delay(dir, kind, at)).sum());
                 let example =
                     format!("{name} had been slow since {since:.0} s, and {}", mean.beside(own, other));
                 too_long = Some((stay.during.end, example));

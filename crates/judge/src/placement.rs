@@ -36,7 +36,7 @@ fn place(timeline: &Timeline, bounds: &Bounds, time: Nanos) -> Vec<Nanos> {
 
     let (mut search, mut excesses) = (bounds.search(), Vec::new());
     for (index, flow) in flows {
-        let delay = |dir| timeline.empty_delay(dir, timeline.bytes(index), time);
+        let delay = |dir| timeline.empty_delay(dir, timeline.kind(index), time);
         let fits = |dir: DirIx| {
             load_bps[timeline.queue(dir, time)] + timeline.load_bps(index)
                 <= FULL * timeline.params(dir, time).rate_bps

@@ -32,7 +32,7 @@ impl Protected {
             excess_ms: protected.excess(),
             outage_s,
             overhead: self.repair_bits / self.own_bits.max(1.0),
-            others: report::Others { raw_loss: others.raw_loss(), excess_ms: others.excess() },
+            others: report::SomeFlows { raw_loss: others.raw_loss(), excess_ms: others.excess() },
         })
     }
 }

@@ -63,6 +63,9 @@ pub struct Report {
     /// `None` if the scenario has no protected flow.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub protected: Option<Protected>,
+    /// The flows of high priority, from 30 s on. `None` if the scenario has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub high: Option<SomeFlows>,
     /// The first few working tunnels that were declared dead.
     pub false_down_examples: Vec<String>,
 
@@ -159,12 +162,13 @@ pub struct Protected {
     pub outage_s: Waits,
     /// Their repair packets' bytes over their own, at the ingress.
     pub overhead: f64,
-    pub others: Others,
+    /// The steady flows that run beside them.
+    pub others: SomeFlows,
 }
 
-/// The figures of the steady flows that run beside protected ones.
+/// The figures of a part of the steady flows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Others {
+pub struct SomeFlows {
     pub raw_loss: f64,
     pub excess_ms: Excess,
 }

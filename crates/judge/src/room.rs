@@ -97,12 +97,12 @@ impl<'a> Room<'a> {
     /// The delay of a path that had room throughout the stay, and takes less than `below`.
     pub fn with_room(&mut self, stay: &Stay, paths: &PathLog, below: Nanos) -> Option<Nanos> {
         let (timeline, fullness) = (self.timeline, self.fullness);
-        let (flow, bytes) = (&timeline.scenario.flows[stay.flow], timeline.bytes(stay.flow));
+        let (flow, kind) = (&timeline.scenario.flows[stay.flow], timeline.kind(stay.flow));
         let own = paths.at(stay.during.start.midpoint(stay.during.end));
         // Up to the queue that drops it, a steady flow is there in full.
         let drops = |dir: DirIx| {
             fullness.mean(timeline.queue(dir, stay.during.start), &stay.during) >= ROOM_BELOW_LOAD
-                || timeline.params(dir, stay.during.start).loss_of_data(bytes) >= ROOM_BELOW_LOSS
+                || timeline.params(dir, stay.during.start).loss_of_data(kind) >= ROOM_BELOW_LOSS
         };
         let own = || own.into_iter().flat_map(Path::dirs);
         let whole_hops = own().position(drops).filter(|_| flow.kind == FlowKind::Steady).unwrap_or(0);
@@ -117,7 +117,7 @@ impl<'a> Room<'a> {
             let more_bps = timeline.load_bps(stay.flow) * (1.0 - carried);
             let (sender, receiver) = timeline.scenario.ends(dir);
             fullness.mean(queue, &stay.during) + more_bps / params.rate_bps < ROOM_BELOW_LOAD
-                && params.loss_of_data(bytes) < ROOM_BELOW_LOSS
+                && params.loss_of_data(kind) < ROOM_BELOW_LOSS
                 && !timeline.is_drained(flow.from, dir, time)
                 && timeline.throttle(sender, time).or(timeline.throttle(receiver, time)).is_none()
         };
@@ -147,10 +147,10 @@ fn lasting_delay(
     dir: DirIx,
     suits: impl Fn(DirIx, Nanos) -> bool,
 ) -> Option<Nanos> {
-    let (bytes, first, last) = (timeline.bytes(stay.flow), stay.during.start, stay.during.end - 1);
+    let (kind, first, last) = (timeline.kind(stay.flow), stay.during.start, stay.during.end - 1);
     let delay_at = |time| {
-        let there = timeline.empty_delay(dir, bytes, time).filter(|_| suits(dir, time))?;
-        there.checked_add_signed(timeline.delays.corrections(skew(timeline, dir, bytes, time))[1])
+        let there = timeline.empty_delay(dir, kind, time).filter(|_| suits(dir, time))?;
+        there.checked_add_signed(timeline.delays.corrections(skew(timeline, dir, kind.bytes, time))[1])
     };
     if timeline.dir_upset(dir, &(first + 1..last + 1)) {
         delay_at(first)

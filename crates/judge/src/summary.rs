@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::report::{Excess, Promise, Protected, Report, Severe, Waits};
+use crate::report::{Excess, Promise, Protected, Report, Severe, SomeFlows, Waits};
 use crate::{Mode, Verdict};
 
 /// With more faults than this, only the worst are listed.
@@ -112,6 +112,10 @@ impl fmt::Display for Report {
             let (loss, p99, outage) = (raw_loss * 100.0, excess_ms.p99, outage_s.max);
             let figures = format!("{loss:.4}% lost, p99 excess {p99:.2} ms, longest outage {outage:.3} s");
             writeln!(f, "  {:<21}{figures}, overhead {overhead:.2}", "protected flows")?;
+        }
+        if let Some(SomeFlows { raw_loss, excess_ms: Excess { mean, p99, .. } }) = self.high {
+            let figures = format!("{:.4}% lost, excess {mean:.2} ms, p99 {p99:.2} ms", raw_loss * 100.0);
+            writeln!(f, "  {:<21}{figures}", "high priority")?;
         }
         let mut faults: Vec<_> = self.outage_s.faults.iter().collect();
         faults.sort_by(|x, y| y.outage.max.total_cmp(&x.outage.max));

@@ -26,7 +26,7 @@ fn moves<'a>(record: &Record, flow: FlowIx, track: &'a Track) -> Vec<Move<'a>> {
     for Step { when, first_sent, left, taken } in steps {
         let given_up = left.dirs().filter(|&dir| taken.dirs().all(|kept| kept != dir));
         let forced = record.retreats(&mut policers_met, given_up.clone(), when)
-            || given_up.into_iter().any(|dir| timeline.has_failed(dir, timeline.bytes(flow), when.start))
+            || given_up.into_iter().any(|dir| timeline.has_failed(dir, timeline.kind(flow), when.start))
             || track.fell(&(when.start.saturating_sub(NOTICING)..*first_sent));
         match moves.last_mut().filter(|first| when.start < first.when.end + ONE_MOVE) {
             Some(first) => (first.taken, first.forced) = (taken, first.forced || forced),

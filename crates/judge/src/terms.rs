@@ -1,6 +1,6 @@
 //! The numbers and tests that define the promises. Every check, in the judge and in the witness, takes them from here.
 
-use neap_scenario::{MILLISECOND, Nanos, Params, SECOND};
+use neap_scenario::{MILLISECOND, Nanos, PacketKind, Params, SECOND};
 
 use crate::Mode;
 
@@ -40,9 +40,9 @@ pub const STUCK_LOSS: f64 = 0.01;
 pub const STUCK_IN: usize = 3;
 pub const STUCK_OF: u64 = 6;
 
-/// Whether a tunnel has failed for packets of this size: it drops over half of them even with no other traffic of ours.
-pub fn drops_most(params: &Params, bytes: usize) -> bool {
-    (1.0 - params.loss_of_data(bytes)) * params.rate_bps < 0.5 * params.rate_bps.max(params.cross_bps)
+/// Whether a tunnel has failed for such packets: it drops over half of them even with no other traffic of ours.
+pub fn drops_most(params: &Params, kind: impl Into<PacketKind>) -> bool {
+    (1.0 - params.loss_of_data(kind)) * params.rate_bps < 0.5 * params.rate_bps.max(params.cross_bps)
 }
 
 /// A flow with this delay is over twice as slow as any path that takes less than the result.

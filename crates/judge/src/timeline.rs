@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use neap_scenario::{
-    Action, DirIx, FlowIx, Nanos, Network, NodeIx, Params, QueueIx, SECOND, Scenario, Throttle, TunnelIx,
+    Action, DirIx, FlowIx, Nanos, Network, NodeIx, PacketKind, Params, QueueIx, SECOND, Scenario, Throttle,
+    TunnelIx,
 };
 
 use crate::Delays;
@@ -149,8 +150,8 @@ impl<'a> Timeline<'a> {
             }
             self.note_components(&network, largest, at);
         }
-        self.fails_in_part =
-            (0..scenario.dirs()).any(|dir| self.all_params(dir).any(|params| drops_most(params, largest)));
+        self.fails_in_part = (0..scenario.dirs())
+            .any(|dir| self.all_params(dir).any(|params| drops_most(params, params.worst_kind(largest))));
     }
 
     fn note_tunnel_event(&mut self, network: &Network, tunnel: TunnelIx, at: Nanos) {
@@ -167,7 +168,7 @@ impl<'a> Timeline<'a> {
     }
 
     fn note_components(&mut self, network: &Network, bytes: usize, at: Nanos) {
-        let passes = |dir| !drops_most(network.params(dir), bytes);
+        let passes = |dir| !drops_most(network.params(dir), network.params(dir).worst_kind(bytes));
         let labels = network.components_over(|tunnel| passes(2 * tunnel) && passes(2 * tunnel + 1));
         let mut sizes = vec![0u32; labels.len()];
         labels.iter().for_each(|&label| sizes[label as usize] += 1);
@@ -203,6 +204,10 @@ impl<'a> Timeline<'a> {
     /// The size of a flow's packets on a tunnel.
     pub fn bytes(&self, flow: FlowIx) -> usize {
         self.scenario.flows[flow].tunnel_bytes(self.packet_bytes)
+    }
+
+    pub fn kind(&self, flow: FlowIx) -> PacketKind {
+        self.scenario.flows[flow].packet_kind(self.packet_bytes)
     }
 
     /// The flow's rate on a tunnel, headers included.
@@ -279,38 +284,44 @@ impl<'a> Timeline<'a> {
         self.scenario.queue(dir, self.params(dir, time))
     }
 
-    /// Whether the direction has failed for packets of this size.
-    pub fn has_failed(&self, dir: DirIx, bytes: usize, time: Nanos) -> bool {
+    /// Whether the direction has failed for such packets.
+    pub fn has_failed(&self, dir: DirIx, kind: PacketKind, time: Nanos) -> bool {
         let toggled = self.tunnels[dir / 2].toggles[dir % 2].partition_point(|&at| at <= time);
-        !toggled.is_multiple_of(2) || drops_most(self.params(dir, time), bytes)
+        !toggled.is_multiple_of(2) || drops_most(self.params(dir, time), kind)
     }
 
-    /// The times at which the direction goes from working to failed for packets of this size, in no order.
-    pub fn failures(&self, dir: DirIx, bytes: usize) -> impl Iterator<Item = Nanos> {
+    /// The times at which the direction goes from working to failed for such packets, in no order.
+    pub fn failures(&self, dir: DirIx, kind: PacketKind) -> impl Iterator<Item = Nanos> {
         let TunnelHistory { toggles, underlays, .. } = &self.tunnels[dir / 2];
         let times = toggles[dir % 2].iter().copied().chain(underlays.iter().map(|entry| entry.0));
         times.filter(move |&at| {
-            at > 0 && self.has_failed(dir, bytes, at) && !self.has_failed(dir, bytes, at - 1)
+            at > 0 && self.has_failed(dir, kind, at) && !self.has_failed(dir, kind, at - 1)
         })
     }
 
-    /// When the direction failed for packets of this size, if it has not worked since. A fault of the underlay that
+    /// When the direction failed for such packets, if it has not worked since. A fault of the underlay that
     /// began during a cut or a node's absence, and has outlasted it, is a failure of its own.
-    pub fn failed_since(&self, dir: DirIx, bytes: usize, time: Nanos) -> Option<Nanos> {
+    pub fn failed_since(&self, dir: DirIx, kind: PacketKind, time: Nanos) -> Option<Nanos> {
         let TunnelHistory { toggles, underlays, .. } = &self.tunnels[dir / 2];
         let carries = toggles[dir % 2].partition_point(|&at| at <= time).is_multiple_of(2);
-        let drops = |at| drops_most(self.params(dir, at), bytes);
+        let drops = |at| drops_most(self.params(dir, at), kind);
         let onsets = underlays
             .iter()
             .map(|entry| entry.0)
             .filter(|&at| carries && at > 0 && drops(at) && !drops(at - 1));
-        let since = || self.failures(dir, bytes).chain(onsets).filter(|&at| at <= time).max().unwrap_or(0);
-        self.has_failed(dir, bytes, time).then(since)
+        let since = || self.failures(dir, kind).chain(onsets).filter(|&at| at <= time).max().unwrap_or(0);
+        self.has_failed(dir, kind, time).then(since)
     }
 
-    /// The parts of `during` in which the underlay of a direction drops most packets of this size.
-    pub fn lossy_parts(&self, dir: DirIx, bytes: usize, during: Range<Nanos>) -> Vec<Range<Nanos>> {
-        parts(&self.tunnels[dir / 2].upsets, during, |at| drops_most(self.params(dir, at), bytes))
+    /// The parts of `during` in which the underlay of a direction drops most of such packets.
+    pub fn lossy_parts(&self, dir: DirIx, kind: PacketKind, during: Range<Nanos>) -> Vec<Range<Nanos>> {
+        parts(&self.tunnels[dir / 2].upsets, during, |at| drops_most(self.params(dir, at), kind))
+    }
+
+    /// The same for any flow's packets.
+    pub fn parts_lossy_for_any(&self, dir: DirIx, during: Range<Nanos>) -> Vec<Range<Nanos>> {
+        let drops = |params: &Params| drops_most(params, params.worst_kind(self.largest_packet));
+        parts(&self.tunnels[dir / 2].upsets, during, |at| drops(self.params(dir, at)))
     }
 
     /// Whether the tunnel and both its ends carried control packets without a break from one time through another.
@@ -322,16 +333,18 @@ impl<'a> Timeline<'a> {
     }
 
     /// The time that a packet takes to cross the empty direction, if it can be routed there.
-    pub fn empty_delay(&self, dir: DirIx, bytes: usize, time: Nanos) -> Option<Nanos> {
+    pub fn empty_delay(&self, dir: DirIx, kind: PacketKind, time: Nanos) -> Option<Nanos> {
         let params = self.params(dir, time);
-        let usable = self.worked_throughout(dir / 2, time, time) && !drops_most(params, bytes);
-        usable.then(|| params.empty_delay(bytes))
+        let usable = self.worked_throughout(dir / 2, time, time) && !drops_most(params, kind);
+        usable.then(|| params.empty_delay(kind.bytes))
     }
 
     /// Whether two different nodes are alive, and connected by tunnels that work for every flow.
     pub fn joined(&self, a: NodeIx, b: NodeIx, time: Nanos) -> bool {
         let label = |node: NodeIx| in_force(&self.nodes[node].labels, time).copied().unwrap_or(MAINLAND);
-        let passes = |dir| self.empty_delay(dir, self.largest_packet, time).is_some();
+        let passes = |dir| {
+            self.empty_delay(dir, self.params(dir, time).worst_kind(self.largest_packet), time).is_some()
+        };
         self.scenario.joins([a, b], label, |tunnel| passes(2 * tunnel) && passes(2 * tunnel + 1))
     }
 
@@ -341,16 +354,16 @@ impl<'a> Timeline<'a> {
         self.joined(from, to, time)
             || self.fails_in_part
                 && self.is_running(to, time)
-                && self.reaches(from, to, self.bytes(flow), time)
+                && self.reaches(from, to, self.kind(flow), time)
     }
 
-    fn reaches(&self, from: NodeIx, to: NodeIx, bytes: usize, time: Nanos) -> bool {
+    fn reaches(&self, from: NodeIx, to: NodeIx, kind: PacketKind, time: Nanos) -> bool {
         let (mut seen, mut open) = (vec![false; self.nodes.len()], vec![from]);
         while let Some(node) = open.pop().filter(|_| !seen[to]) {
             for &(next, dir) in &self.scenario.nodes[node].links {
                 if !seen[next]
                     && self.scenario.may_enter(next, to)
-                    && self.empty_delay(dir, bytes, time).is_some()
+                    && self.empty_delay(dir, kind, time).is_some()
                 {
                     seen[next] = true;
                     open.push(next);

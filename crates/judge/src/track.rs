@@ -101,7 +101,7 @@ impl Track {
         let (known, since) = (self.crossed.len(), std::mem::replace(&mut self.checked, at));
         if timeline.phase(since) != timeline.phase(at) {
             let dirs = self.paths.latest().into_iter().flat_map(Path::dirs);
-            let failures = dirs.flat_map(|dir| timeline.failures(dir, timeline.bytes(flow)));
+            let failures = dirs.flat_map(|dir| timeline.failures(dir, timeline.kind(flow)));
             self.crossed.extend(failures.filter(|&failed| since < failed && failed <= at));
         }
         &self.crossed[known..]
@@ -110,7 +110,7 @@ impl Track {
     /// Notes whether the last tunnel between `nodes` had failed for the flow, which took them `at` this time.
     fn check_fall(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos, nodes: &[Hop]) {
         let last = nodes.last_chunk().and_then(|&[from, to]| timeline.scenario.dir(from.node(), to));
-        let failed_since = last.and_then(|dir| timeline.failed_since(dir, timeline.bytes(flow), at));
+        let failed_since = last.and_then(|dir| timeline.failed_since(dir, timeline.kind(flow), at));
         self.falls.extend(failed_since.map(|failed_since| Fall { at, failed_since }));
     }
 
@@ -272,15 +272,15 @@ impl Track {
         self.spells.extend(self.open.take());
         self.check_path(timeline, flow, timeline.scenario.duration.max(self.checked));
         // What little gets through a tunnel that has failed shows no working path.
-        let (spec, bytes) = (&timeline.scenario.flows[flow], timeline.bytes(flow));
+        let (spec, kind) = (&timeline.scenario.flows[flow], timeline.kind(flow));
         for (stay, path) in self.paths.during(spec.start..spec.stop) {
             for (dir, Range { start, end }) in path.dirs().flat_map(|dir| {
-                timeline.lossy_parts(dir, bytes, stay.clone()).into_iter().map(move |part| (dir, part))
+                timeline.lossy_parts(dir, kind, stay.clone()).into_iter().map(move |part| (dir, part))
             }) {
                 self.spells.push(Spell::new(start, end));
                 self.falls.extend(
                     timeline
-                        .failed_since(dir, bytes, start)
+                        .failed_since(dir, kind, start)
                         .map(|failed_since| Fall { at: start, failed_since }),
                 );
             }
@@ -314,7 +314,7 @@ impl Track {
     /// The most that the tunnels on the flow's path lost by themselves.
     pub fn worst_loss(&self, timeline: &Timeline, flow: FlowIx, during: &Range<Nanos>) -> f64 {
         let loss = |(stay, path): (Range<Nanos>, &Path)| {
-            let passing = |dir: DirIx, at| 1.0 - timeline.params(dir, at).loss_of_data(timeline.bytes(flow));
+            let passing = |dir: DirIx, at| 1.0 - timeline.params(dir, at).loss_of_data(timeline.kind(flow));
             1.0 - path
                 .dirs()
                 .map(|dir| passing(dir, stay.start).min(passing(dir, stay.end - 1)))

@@ -130,6 +130,8 @@ pub struct TunnelEntry {
     pub loss: Option<f64>,
     pub data_loss: Option<f64>,
     pub max_bytes: Option<u32>,
+    pub blocked_port: Option<u16>,
+    pub damages: Option<bool>,
     pub cross_mbit: Option<f64>,
     pub policed: Option<bool>,
     pub uplink: Option<String>,
@@ -166,6 +168,9 @@ pub struct FlowEntry {
     pub arrivals: Option<Arrivals>,
     pub priority: Option<Priority>,
     pub protect: Option<bool>,
+    pub port: Option<u16>,
+    pub on_ms: Option<f64>,
+    pub off_ms: Option<f64>,
 }
 
 /// The priority that the daemons are to give a flow.
@@ -249,6 +254,10 @@ pub struct EventEntry {
     /// `null` lifts the limit.
     #[serde(default, with = "double_option")]
     pub max_bytes: Option<Option<u32>>,
+    /// `null` lifts the block.
+    #[serde(default, with = "double_option")]
+    pub blocked_port: Option<Option<u16>>,
+    pub damages: Option<bool>,
     pub cross_mbit: Option<f64>,
     pub policed: Option<bool>,
     /// `null` gives the direction a queue of its own.

@@ -140,6 +140,10 @@ pub struct Params {
     pub data_loss: f64,
     /// Larger IP packets are dropped.
     pub max_bytes: Option<usize>,
+    /// So are the packets of the flows that have this port.
+    pub blocked_port: Option<u16>,
+    /// Every data packet arrives with a wrong payload, which only the two ends of its flow can tell.
+    pub damages: bool,
     /// Other people's traffic in the same queue.
     pub cross_bps: f64,
     /// Other people's TCP transfers in the same queue, which take what they can get.
@@ -148,6 +152,20 @@ pub struct Params {
     pub policed: bool,
     /// The queue that this direction shares. All who do agree on its rates, `buffer`, `bucket` and `policed`.
     pub uplink: Option<UplinkIx>,
+}
+
+/// What a fault can tell a flow's packets apart by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PacketKind {
+    /// Their size on a tunnel, all headers included.
+    pub bytes: usize,
+    pub port: Option<u16>,
+}
+
+impl From<usize> for PacketKind {
+    fn from(bytes: usize) -> Self {
+        Self { bytes, port: None }
+    }
 }
 
 impl Params {
@@ -168,6 +186,8 @@ impl Params {
             shared_bursts: None,
             data_loss: 0.0,
             max_bytes: None,
+            blocked_port: None,
+            damages: false,
             cross_bps: 0.0,
             policed: false,
             uplink: None,
@@ -198,9 +218,24 @@ impl Params {
         self.max_bytes.is_none_or(|most| bytes <= most)
     }
 
-    /// The share of data packets of `bytes` that this direction loses by itself, with no queue full.
-    pub fn loss_of_data(&self, bytes: usize) -> f64 {
-        if self.fits(bytes) { self.loss + (1.0 - self.loss) * self.data_loss } else { 1.0 }
+    /// Whether it drops all such packets, for their size or their port.
+    pub fn refuses(&self, kind: PacketKind) -> bool {
+        !self.fits(kind.bytes) || kind.port.is_some() && kind.port == self.blocked_port
+    }
+
+    /// Of all packets of up to `bytes`, those that fare worst here.
+    pub fn worst_kind(&self, bytes: usize) -> PacketKind {
+        PacketKind { bytes, port: self.blocked_port }
+    }
+
+    /// The share of any data that is lost at random.
+    pub fn random_loss_of_data(&self) -> f64 {
+        self.loss + (1.0 - self.loss) * self.data_loss
+    }
+
+    /// The share of such data packets that this direction loses or damages by itself, with no queue full.
+    pub fn loss_of_data(&self, kind: impl Into<PacketKind>) -> f64 {
+        if self.refuses(kind.into()) || self.damages { 1.0 } else { self.random_loss_of_data() }
     }
 
     /// The time that it takes to send `bytes`, in nanoseconds, at `rate_bps`.
@@ -230,6 +265,16 @@ pub struct Flow {
     pub priority: Priority,
     /// The daemons are to repair its losses.
     pub protect: bool,
+    /// The port of its server. A flow without one stands for many, of no particular service.
+    pub port: Option<u16>,
+    pub pulse: Option<Pulse>,
+}
+
+/// A flow that sends in bursts is `on` from its start, then `off`, and so on. Its rate is the mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pulse {
+    pub on: Nanos,
+    pub off: Nanos,
 }
 
 /// What a tunnel's IPv6 and UDP headers and a daemon's own add to a packet, about.
@@ -244,6 +289,17 @@ impl Flow {
             FlowKind::Steady => self.packet_bytes.map_or(default, |bytes| bytes + TUNNEL_OVERHEAD),
             FlowKind::Bulk => BULK_BYTES,
         }
+    }
+
+    pub fn packet_kind(&self, default_bytes: usize) -> PacketKind {
+        PacketKind { bytes: self.tunnel_bytes(default_bytes), port: self.port }
+    }
+
+    /// What it sends at a `time` at which it runs.
+    pub fn bps_at(&self, time: Nanos) -> f64 {
+        let Some(Pulse { on, off }) = self.pulse else { return self.rate_bps };
+        let is_on = (time - self.start) % (on + off) < on;
+        if is_on { self.rate_bps * (on + off) as f64 / on as f64 } else { 0.0 }
     }
 
     /// How many bits it puts on a tunnel for each of its own.
@@ -356,13 +412,15 @@ impl Scenario {
     /// Refuses a scenario that needs a model which only the simulator has.
     pub fn check_real(&self) -> Result<(), Error> {
         let problem = "only the simulator has this; remove it, or use `neap-lab sim`";
-        if !self.hosts.is_empty() {
-            return Err(Error::new("hosts", problem));
-        }
-        if self.params_ever().any(|(_, params)| params.cross_flows > 0) {
-            return Err(Error::new("cross_flows", problem));
-        }
-        Ok(())
+        let ever = |has: fn(&Params) -> bool| self.params_ever().any(|(_, params)| has(params));
+        let fields = [
+            ("hosts", !self.hosts.is_empty()),
+            ("cross_flows", ever(|params| params.cross_flows > 0)),
+            ("blocked_port", ever(|params| params.blocked_port.is_some())),
+            ("damages", ever(|params| params.damages)),
+            ("on_ms", self.flows.iter().any(|flow| flow.pulse.is_some())),
+        ];
+        fields.into_iter().find(|field| field.1).map_or(Ok(()), |(field, _)| Err(Error::new(field, problem)))
     }
 
     /// Ends the scenario at `duration`, sooner or later than the file says. Later events are dropped.

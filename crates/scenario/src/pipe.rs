@@ -185,7 +185,7 @@ impl Pipe {
         }
         let passage = self.edit_queue(|queue| queue.offer(now, bytes, rng)).ok_or(Dropped::QueueFull)?;
         let params @ Params { delay, jitter, loss, .. } = self.present_params();
-        let loss = if payload == Payload::Data { params.loss_of_data(bytes) } else { loss };
+        let loss = if payload == Payload::Data { params.random_loss_of_data() } else { loss };
         if loss > 0.0 && rng.random::<f64>() < loss {
             return Err(Dropped::RandomLoss);
         }
@@ -257,12 +257,12 @@ impl Pipe {
 
     /// The share of the fluid that is lost neither to a cut nor at random, on average.
     pub fn fluid_spared(&self) -> f64 {
-        if self.cut { 0.0 } else { 1.0 - self.params.loss_of_data(0) }
+        if self.cut { 0.0 } else { 1.0 - self.params.random_loss_of_data() }
     }
 
     /// The same at this moment, which is none during a burst of loss.
     pub fn fluid_spared_now(&self) -> f64 {
-        if self.cut { 0.0 } else { 1.0 - self.present_params().loss_of_data(0) }
+        if self.cut { 0.0 } else { 1.0 - self.present_params().random_loss_of_data() }
     }
 
     fn join_queue(&mut self, now: Nanos) {

@@ -11,7 +11,7 @@ mod repair;
 use std::collections::BTreeSet;
 
 use neap_core::{FlowId, LinkId, PathId, PathLabel, PathTest, Priority, Table, Verdict};
-use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
+use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Params, Scenario};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -21,7 +21,7 @@ use self::flow::Hop;
 pub use self::flow::{Flow, Role};
 use self::load::{Load, Sum};
 use crate::counts::{Ramp, Stream};
-use crate::meters::Meters;
+use crate::meters::{FlowLabel, Meters};
 use crate::queue::Queue;
 use crate::tables::Tables;
 use crate::wire::{Shares, Wire};
@@ -95,6 +95,7 @@ impl<'a> Fluid<'a> {
                 role: Role::Plain,
                 bytes,
                 inflation: flow.inflation(),
+                port: flow.port,
                 id: FlowId((index as u32).wrapping_mul(scatter)),
                 source: flow.from as u32,
                 path_id: None,
@@ -117,7 +118,7 @@ impl<'a> Fluid<'a> {
         let repairs = Repairs::new(scenario, &mut flows);
         let idle = || Load {
             sums: [Sum::default(); 2],
-            max_bytes: usize::MAX,
+            params: Params::new(0, 0.0),
             shares: Shares::NONE,
             flows: Vec::new(),
             tcp_flows: 0,
@@ -149,9 +150,13 @@ impl<'a> Fluid<'a> {
         self.loads[dir].repair_bps as f64
     }
 
-    /// What is offered to a direction: the packets that fit its size limit, and the others.
+    /// What is offered to a direction: the packets that may pass, and those that it refuses.
     pub fn streams(&self, dir: DirIx) -> [Stream; 2] {
         self.loads[dir].sums.map(Sum::stream)
+    }
+
+    pub fn refuses(&self, dir: DirIx, flow: FlowIx) -> bool {
+        self.loads[dir].params.refuses(self.flows[flow].kind())
     }
 
     pub fn queue(&self, dir: DirIx) -> &Queue {
@@ -322,11 +327,11 @@ impl<'a> Fluid<'a> {
         let load = &mut self.loads[dir];
         self.to_route.add_all(&load.flows);
         load.shares = wire.shares(now);
-        let max_bytes = wire.pipe().params().max_bytes.unwrap_or(usize::MAX);
-        if std::mem::replace(&mut load.max_bytes, max_bytes) != max_bytes {
+        let old = std::mem::replace(&mut load.params, *wire.pipe().params());
+        if (old.max_bytes, old.blocked_port) != (load.params.max_bytes, load.params.blocked_port) {
             load.sums = [Sum::default(); 2];
             for flow in load.flows.clone().into_iter().map(|flow| &self.flows[flow as usize]) {
-                load.sum_for(flow.bytes).replace(0, flow.bps_on(dir), flow.bytes);
+                load.sum_for(flow.kind()).replace(0, flow.bps_on(dir), flow.bytes);
             }
         }
         self.changed_dirs.add(dir as u32);
@@ -352,14 +357,22 @@ impl<'a> Fluid<'a> {
             let on_path = others.filter(|(flow, _)| flow.path_id == Some(path));
             on_path.map(|(flow, spec)| if flow.tcp { flow.sent.bps } else { spec.rate_bps } * flow.inflation / 8.0).sum()
         };
-        let mut quotas = table.detours(node_id(dest as NodeIx))?.quotas.iter();
-        quotas.find(|(path, quota)| quota.is_none_or(|it| load(*path) < it.get() as f64)).map(|it| it.0)
+        let detours = table.detours(node_id(dest as NodeIx))?;
+        let (kind, refuge) = detours.refuge(self.flows[index].kinds()).unzip();
+        let mut open = detours
+            .quotas
+            .iter()
+            .filter(|it| kind.is_none_or(|kind| detours.refuges.contains(&(kind, it.0))));
+        open.find(|(path, quota)| quota.is_none_or(|it| load(*path) < it.get() as f64))
+            .map(|it| it.0)
+            .or(refuge)
     }
 
     /// Follows the tables from the flow's source. Returns whether its path changed.
     pub fn route(&mut self, now: Nanos, index: FlowIx, scenario: &Scenario, tables: &Tables) -> bool {
         self.prepare_repair(index, tables);
-        let Flow { source, dest, running, bytes, .. } = self.flows[index];
+        let Flow { source, dest, running, .. } = self.flows[index];
+        let kind = self.flows[index].kind();
         let (mut at, mut length, mut changed, mut lit) = (source as NodeIx, 0, false, false);
         if self.flows[index].path_id.is_none() {
             self.flows[index].path_id =
@@ -397,7 +410,7 @@ impl<'a> Fluid<'a> {
             self.flows[index].hops[length].on_detour = on_detour;
             length += 1;
             match next {
-                Some((far, dir)) if self.loads[dir].shares_for(bytes).kept > 0.0 => at = far,
+                Some((far, dir)) if self.loads[dir].shares_for(kind).kept > 0.0 => at = far,
                 _ => break,
             }
         }
@@ -414,8 +427,8 @@ impl<'a> Fluid<'a> {
             self.follow_original(now, index);
             self.meter_flow(now, index);
             self.to_time.add(index as u32);
-            let Flow { sent: Ramp { bps: sent_bps, .. }, inflation, bytes, lit, source, .. } =
-                self.flows[index];
+            let Flow { sent: Ramp { bps: sent_bps, .. }, inflation, lit, source, .. } = self.flows[index];
+            let kind = self.flows[index].kind();
             let read = 1.0 - self.daemons[source as usize].dropped;
             let (mut onward_bps, mut kept) = (read * sent_bps * inflation, read * f64::from(lit));
             let mut kept_now = kept;
@@ -424,7 +437,7 @@ impl<'a> Fluid<'a> {
                 self.set_hop_rate(now, index, hop, onward_bps.round() as u64);
                 let load = &self.loads[dir as usize];
                 let (passing, shares) =
-                    (load.queue.passing(self.flows[index].offer(onward_bps)), load.shares_for(bytes));
+                    (load.queue.passing(self.flows[index].offer(onward_bps)), load.shares_for(kind));
                 onward_bps *= passing * shares.onward;
                 kept *= passing * shares.kept;
                 kept_now *= passing * shares.kept_now;
@@ -466,6 +479,17 @@ impl<'a> Fluid<'a> {
         }
     }
 
+    /// Follows a new flow's first packet with a test, if its route tests a path with flows of its kind.
+    pub fn test_by_first_packet(&self, now: Nanos, index: FlowIx, scenario: &Scenario, tables: &Tables) {
+        let flow = &self.flows[index];
+        let test =
+            tables.table(flow.source as NodeIx).and_then(|it| it.detours(flow.ends().1)?.test.as_ref());
+        if let Some(test) = test.filter(|test| flow.kinds().any(|kind| test.or_any.contains(&kind))) {
+            let share = self.share_arriving(flow, &test.links, scenario, tables);
+            self.meters.write().streams.add_test(now, flow.stream(PathLabel::TEST), share);
+        }
+    }
+
     /// The share of packets like the flow's that would arrive by these waypoints.
     fn share_arriving(
         &self,
@@ -481,7 +505,7 @@ impl<'a> Fluid<'a> {
                 Verdict::Send { link, on_detour: true, .. } => {
                     let (far, dir) = scenario.nodes[at].links[link.index()];
                     trail.push(node_id(std::mem::replace(&mut at, far)));
-                    share *= self.loads[dir].shares_for(flow.bytes).kept;
+                    share *= self.loads[dir].shares_for(flow.kind()).kept;
                     waypoints = &waypoints[1..];
                 }
                 _ => break,
@@ -498,21 +522,34 @@ impl<'a> Fluid<'a> {
         let old = std::mem::replace(&mut flow.metered, new);
         self.daemons[flow.source as usize].own.replace(old.1, bps, flow.bytes);
         if old != new && !flow.role.is_copy() {
-            let (key, label) = (
-                (flow.ends().1, flow.id),
-                (new.0, flow.tcp, flow.priority, flow.bytes as u16, flow.role != Role::Plain),
+            let key = (flow.ends().1, flow.id);
+            let label = FlowLabel {
+                path: new.0,
+                elastic: flow.tcp,
+                priority: flow.priority,
+                largest: flow.bytes as u16,
+                protected: flow.role != Role::Plain,
+                services: flow.services(),
+            };
+            self.meters.write().flows.change(
+                now,
+                flow.source as usize,
+                key,
+                label,
+                flow.change([old.1, bps]),
             );
-            self.meters.write().flows.change(now, flow.source as usize, key, label, [old.1, bps]);
         }
     }
 
     fn set_hop_rate(&mut self, now: Nanos, flow: FlowIx, hop: usize, bps: u64) {
+        let (kind, change) =
+            (self.flows[flow].kind(), self.flows[flow].change([self.flows[flow].hops[hop].bps, bps]));
         let ((ingress, dest), Flow { hops, bytes, priority, role, .. }) =
             (self.flows[flow].ends(), &mut self.flows[flow]);
         let hop = &mut hops[hop];
         if let Some(dir) = hop.dir.filter(|_| hop.bps != bps) {
             let load = &mut self.loads[dir as usize];
-            load.sum_for(*bytes).replace(hop.bps, bps, *bytes);
+            load.sum_for(kind).replace(hop.bps, bps, *bytes);
             if role.is_copy() {
                 load.repair_bps = load.repair_bps - hop.bps + bps;
             }
@@ -521,7 +558,7 @@ impl<'a> Fluid<'a> {
                 dir as usize,
                 (ingress, dest, *priority, role.is_copy()),
                 (),
-                [hop.bps, bps],
+                change,
             );
             (hop.bps, load.stale) = (bps, true);
             self.changed_dirs.add(dir);

@@ -20,6 +20,7 @@ mod meters;
 mod narrow;
 mod node;
 mod observer;
+mod peaks;
 mod pool;
 mod queue;
 mod readings;

@@ -3,14 +3,20 @@
 //! A rate is the mean of about the last second, or since the first packet if that is less long ago, so it lags a
 //! change. The daemon measures from one packet to another, so a light flow's rate is as exact as a heavy one's. What
 //! has fallen silent soon has no rate, but as in the daemon it is new only after a far longer pause.
+//!
+//! A flow without a port stands for many, like a bucket of the daemon's flow table. It has no services and no bursts,
+//! and is never reported as ended.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use neap_core::{Flow, FlowId, NodeId, PathId, Priority, Rate, Sender, Time};
+use neap_core::{
+    Bursts, Ended, Flow, FlowId, FlowSent, NodeId, PathId, Priority, Rate, Sender, Services, Time,
+};
 use neap_scenario::{DirIx, MILLISECOND, Nanos, NodeIx, Scenario, to_seconds};
 
 use crate::counts::{CopyTally, Ramp};
+use crate::peaks::Peaks;
 use crate::streams::Streams;
 
 /// A rate covers the present slot and the `SLOTS - 1` before it.
@@ -24,15 +30,33 @@ const FORGOTTEN_AFTER: Nanos = 10_000 * MILLISECOND;
 /// Nodes read it during a window and flows write it between windows, so nobody ever waits for the lock.
 pub struct Meters(RwLock<Gauges>);
 
-/// A flow's path, whether it is elastic, its priority, its packets' size, and whether it is protected.
-type FlowLabel = (PathId, bool, Priority, u16, bool);
+/// The fields of a [`Flow`] that are not measured.
+#[derive(Clone, Copy)]
+pub struct FlowLabel {
+    pub path: PathId,
+    pub elastic: bool,
+    pub priority: Priority,
+    pub largest: u16,
+    pub protected: bool,
+    pub services: Option<Services>,
+}
+
+/// One of the flows under a key goes from the first rate to the second.
+#[derive(Clone, Copy)]
+pub struct Change {
+    pub bps: [u64; 2],
+    /// The size of its packets, if its bursts and pauses are to be followed.
+    pub packet_bytes: Option<usize>,
+}
+
+type SenderKey = (NodeId, NodeId, Priority, bool);
 
 #[derive(Clone)]
 pub struct Gauges {
     /// For each node, by destination and flow.
     pub flows: GaugeTable<(NodeId, FlowId), FlowLabel>,
     /// For each direction, by ingress, destination, priority and whether the packets are repair.
-    pub senders: GaugeTable<(NodeId, NodeId, Priority, bool), ()>,
+    pub senders: GaugeTable<SenderKey, ()>,
     pub streams: Streams,
     /// By ingress and egress.
     pub copies: BTreeMap<(NodeId, NodeId), CopyTally>,
@@ -62,39 +86,42 @@ impl Meters {
         self.0.write().expect("no writer has panicked")
     }
 
-    /// `local` is the node's own time at `now`.
-    pub fn flows(&self, (now, local): (Nanos, Time), node: NodeIx) -> Vec<Flow> {
-        let flows = &self.read().flows;
-        let flow = |((dest, id), (path, elastic, priority, largest, protected), rate)| {
-            let began = flows.first_seen((now, local), node, (dest, id));
-            Flow {
-                dest,
-                id,
-                path,
-                rate,
-                began,
-                elastic,
-                priority,
-                protected,
-                largest,
-                bursts: None,
-                services: None,
-            }
-        };
-        flows.rates(now, node).map(flow).collect()
+    /// `clock` is the present, and the node's own time then.
+    pub fn flows(&self, clock: (Nanos, Time), node: NodeIx) -> Vec<Flow> {
+        self.read().flows.rates(clock.0, node).map(|(entry, rate)| flow(clock, entry, rate)).collect()
     }
 
-    pub fn senders(&self, (now, local): (Nanos, Time), dir: DirIx) -> Vec<Sender> {
-        let senders = &self.read().senders;
-        let sender = |(key @ (ingress, dest, priority, repair), (), rate)| Sender {
-            ingress,
-            dest,
-            priority,
-            repair,
-            rate,
-            began: senders.first_seen((now, local), dir, key),
+    pub fn ended(&self, clock @ (now, _): (Nanos, Time), node: NodeIx) -> Vec<Ended> {
+        let mut sums = BTreeMap::new();
+        for entry @ (&(dest, _), (gauge, FlowLabel { path, .. })) in self.read().flows.followed(now, node) {
+            let Some(rate) = gauge.rate(gauge.bits.since).filter(|_| gauge.is_silent(now, STOPPED_AFTER))
+            else {
+                continue;
+            };
+            let has_paused = gauge.peaks.as_ref().is_some_and(|peaks| peaks.sent(now).has_paused());
+            let (at, paused) =
+                (local_time(clock, gauge.bits.since), has_paused.then(|| flow(clock, entry, rate)));
+            let sum = sums.entry((dest, *path, paused.map(|it| it.id)));
+            let sum = sum.or_insert(Ended { dest, path: *path, flows: 0, rate: 0.0, at, paused });
+            (sum.flows, sum.rate, sum.at) = (sum.flows + 1, sum.rate + rate, sum.at.max(at));
+        }
+        sums.into_values().collect()
+    }
+
+    /// The ticks in which a flow has sent, if those are followed.
+    pub fn sent(&self, now: Nanos, node: NodeIx, key: (NodeId, FlowId)) -> Option<FlowSent> {
+        Some(self.read().flows.places[node].get(&key)?.0.peaks.as_ref()?.sent(now))
+    }
+
+    pub fn senders(&self, clock: (Nanos, Time), dir: DirIx) -> Vec<Sender> {
+        self.read().senders.rates(clock.0, dir).map(|(entry, rate)| sender(clock, entry, rate)).collect()
+    }
+
+    pub fn bursty_senders(&self, clock @ (now, _): (Nanos, Time), dir: DirIx) -> Vec<Sender> {
+        let bursty = |entry @ (_, (gauge, ())): Entry<SenderKey, ()>| {
+            Some(sender(clock, entry, gauge.bursts(now, gauge.rate(now).unwrap_or(0.0))?.highest))
         };
-        senders.rates(now, dir).map(sender).collect()
+        self.read().senders.followed(now, dir).filter_map(bursty).collect()
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Gauges> {
@@ -115,8 +142,14 @@ impl<Key: Copy + Ord, Label: Copy> GaugeTable<Key, Label> {
         Self { places: (0..places).map(|_| BTreeMap::new()).collect(), silent: VecDeque::new() }
     }
 
-    /// One of the flows under `key` goes from the first rate to the second.
-    pub fn change(&mut self, now: Nanos, place: usize, key: Key, label: Label, bps: [u64; 2]) {
+    pub fn change(
+        &mut self,
+        now: Nanos,
+        place: usize,
+        key: Key,
+        label: Label,
+        Change { bps, packet_bytes }: Change,
+    ) {
         while let Some((_, place, key)) = self.silent.pop_front_if(|first| first.0 + FORGOTTEN_AFTER <= now) {
             if self.places[place].get(&key).is_some_and(|entry| entry.0.is_silent(now, FORGOTTEN_AFTER)) {
                 self.places[place].remove(&key);
@@ -124,7 +157,11 @@ impl<Key: Copy + Ord, Label: Copy> GaugeTable<Key, Label> {
         }
         let entry = self.places[place].entry(key).or_insert_with(|| (Gauge::new(now), label));
         if entry.0.is_silent(now, STOPPED_AFTER) {
-            entry.0 = Gauge { first_seen: entry.0.first_seen, ..Gauge::new(now) };
+            entry.0 =
+                Gauge { first_seen: entry.0.first_seen, peaks: entry.0.peaks.take(), ..Gauge::new(now) };
+        }
+        if let Some(bytes) = packet_bytes {
+            entry.0.peaks.get_or_insert_with(|| Peaks::new(now, bytes).into());
         }
         entry.0.set_rate(now, entry.0.bps - bps[0] + bps[1]);
         entry.1 = label;
@@ -133,16 +170,38 @@ impl<Key: Copy + Ord, Label: Copy> GaugeTable<Key, Label> {
         }
     }
 
-    /// By the clock that reads `local` at `now`.
-    fn first_seen(&self, (now, local): (Nanos, Time), place: usize, key: Key) -> Time {
-        Time(local.0.saturating_sub((now - self.places[place][&key].0.first_seen) / 1000))
+    fn rates(&self, now: Nanos, place: usize) -> impl Iterator<Item = (Entry<'_, Key, Label>, Rate)> {
+        self.places[place].iter().filter_map(move |entry| Some((entry, entry.1.0.rate(now)?)))
     }
 
-    fn rates(&self, now: Nanos, place: usize) -> impl Iterator<Item = (Key, Label, Rate)> {
-        self.places[place]
-            .iter()
-            .filter_map(move |(&key, (gauge, label))| Some((key, *label, gauge.rate(now)?)))
+    /// The gauges whose bursts and pauses are followed, and that have not been forgotten.
+    fn followed(&self, now: Nanos, place: usize) -> impl Iterator<Item = Entry<'_, Key, Label>> {
+        let is_followed =
+            move |gauge: &Gauge| gauge.peaks.is_some() && !gauge.is_silent(now, FORGOTTEN_AFTER);
+        self.places[place].iter().filter(move |(_, (gauge, _))| is_followed(gauge))
     }
+}
+
+type Entry<'a, Key, Label> = (&'a Key, &'a (Gauge, Label));
+
+/// An earlier time, by the clock that reads `local` at `now`.
+fn local_time((now, local): (Nanos, Time), then: Nanos) -> Time {
+    Time(local.0.saturating_sub(now.saturating_sub(then) / 1000))
+}
+
+fn flow(
+    clock: (Nanos, Time),
+    (&(dest, id), (gauge, label)): Entry<(NodeId, FlowId), FlowLabel>,
+    rate: Rate,
+) -> Flow {
+    let FlowLabel { path, elastic, priority, largest, protected, services } = *label;
+    let (began, bursts) = (gauge.first_seen(clock), gauge.bursts(clock.0, rate).filter(|_| !elastic));
+    Flow { dest, id, path, rate, began, elastic, priority, protected, largest, bursts, services }
+}
+
+fn sender(clock: (Nanos, Time), (&key, (gauge, ())): Entry<SenderKey, ()>, rate: Rate) -> Sender {
+    let (ingress, dest, priority, repair) = key;
+    Sender { ingress, dest, priority, repair, rate, began: gauge.first_seen(clock) }
 }
 
 #[derive(Clone)]
@@ -154,12 +213,13 @@ struct Gauge {
     bits: Ramp,
     /// The bits at the start of each of the last slots that began by `bits.since`.
     marks: [f64; SLOTS as usize],
+    peaks: Option<Box<Peaks>>,
 }
 
 impl Gauge {
     fn new(now: Nanos) -> Self {
         let bits = Ramp { since: now, ..Ramp::default() };
-        Self { first_seen: now, began: now, bps: 0, bits, marks: [0.0; SLOTS as usize] }
+        Self { first_seen: now, began: now, bps: 0, bits, marks: [0.0; SLOTS as usize], peaks: None }
     }
 
     fn set_rate(&mut self, now: Nanos, bps: u64) {
@@ -167,7 +227,17 @@ impl Gauge {
             self.marks[(slot % SLOTS) as usize] = self.bits.bits_at(slot * SLOT);
         }
         self.bits.set_rate(now, bps as f64);
+        self.peaks.iter_mut().for_each(|peaks| peaks.set_rate(now, bps as f64 / 8.0));
         self.bps = bps;
+    }
+
+    /// By the clock that reads `local` at `now`.
+    fn first_seen(&self, clock: (Nanos, Time)) -> Time {
+        local_time(clock, self.first_seen)
+    }
+
+    fn bursts(&self, now: Nanos, rate: Rate) -> Option<Bursts> {
+        self.peaks.as_ref()?.bursts(now, rate)
     }
 
     fn is_silent(&self, now: Nanos, span: Nanos) -> bool {
@@ -214,15 +284,15 @@ mod tests {
 
     #[test]
     fn flows_under_one_key_add_up_and_are_forgotten_soon_after_the_last_has_stopped() {
-        let mut table = GaugeTable::new(1);
-        (0..2).for_each(|_| table.change(0, 0, 'a', (), [0, 4_000_000]));
+        let (mut table, change) = (GaugeTable::new(1), |bps| Change { bps, packet_bytes: None });
+        (0..2).for_each(|_| table.change(0, 0, 'a', (), change([0, 4_000_000])));
         let rate = |table: &GaugeTable<_, _>, ms| {
-            table.rates(ms * MILLISECOND + 1, 0).next().map(|found| found.2.round())
+            table.rates(ms * MILLISECOND + 1, 0).next().map(|found| found.1.round())
         };
         assert_eq!(rate(&table, 1000), Some(1e6));
-        (0..2).for_each(|_| table.change(SECOND + 1, 0, 'a', (), [4_000_000, 0]));
+        (0..2).for_each(|_| table.change(SECOND + 1, 0, 'a', (), change([4_000_000, 0])));
         assert_eq!([1250, 1300].map(|ms| rate(&table, ms)), [Some(666_667.0), None]);
-        table.change(12 * SECOND, 0, 'b', (), [0, 1]);
+        table.change(12 * SECOND, 0, 'b', (), change([0, 1]));
         assert_eq!(table.places[0].len(), 1);
     }
 }

@@ -1,8 +1,8 @@
 //! What a router reads of its node's counters and meters.
 
 use neap_core::{
-    BlockQuery, BlockReport, BlockReports, CopyCount, Count, Flow, FlowId, FlowSent, InStep, LinkId, Meter,
-    NodeId, Queued, Sender, Span, StreamCount, StreamMeter, Time, Waited,
+    BlockQuery, BlockReport, BlockReports, CopyCount, Count, Ended, Flow, FlowId, FlowSent, InStep, LinkId,
+    Meter, NodeId, Queued, Sender, Span, StreamCount, StreamMeter, Time, Waited,
 };
 use neap_scenario::{DirIx, Nanos, NodeIx};
 
@@ -70,6 +70,18 @@ impl Meter for Readings<'_> {
         self.meters.senders((self.now, self.local), self.links[link.index()].dir as DirIx)
     }
 
+    fn ended(&self) -> Vec<Ended> {
+        self.meters.ended((self.now, self.local), self.node)
+    }
+
+    fn bursty_senders(&self) -> Vec<(LinkId, Sender)> {
+        let on_link = |(id, link): (u16, &Link)| {
+            let senders = self.meters.bursty_senders((self.now, self.local), link.dir as DirIx);
+            senders.into_iter().map(move |sender| (LinkId(id), sender))
+        };
+        (0..).zip(self.links).flat_map(on_link).collect()
+    }
+
     fn streams(&self) -> Option<&dyn StreamMeter> {
         Some(self)
     }
@@ -91,8 +103,8 @@ impl StreamMeter for Readings<'_> {
     fn flow_sent(&self, dest: NodeId, flow: FlowId) -> Option<FlowSent> {
         let [(packets, silence), _] =
             self.meters.read().streams.flow(self.now, node_id(self.node), dest, flow.digest())?;
-        // A fluid flow never backs off, so only its last tick is given.
-        Some(FlowSent { packets, last_packet: Time(self.local.0.saturating_sub(silence / 1000)), ticks: 1 })
+        let ticks = self.meters.sent(self.now, self.node, (dest, flow)).map_or(1, |sent| sent.ticks);
+        Some(FlowSent { packets, last_packet: Time(self.local.0.saturating_sub(silence / 1000)), ticks })
     }
 
     fn copies_from(&self, ingress: NodeId) -> Option<CopyCount> {

@@ -1,4 +1,4 @@
-//! Flows start and stop, and those with random arrivals send now more and now less.
+//! Flows start and stop, and those with random arrivals or bursts send now more and now less.
 //!
 //! A start or a stop ends no window. It is followed at its exact time, like a change of route, and its load is felt
 //! from the window's end. Random arrivals are a rate that is drawn anew in each step, from the Poisson law, so
@@ -31,12 +31,14 @@ pub struct Sessions {
     /// The flows with random arrivals that were running at the last step, or have started since.
     random: Vec<FlowIx>,
     next_step: Nanos,
+    /// The flows with bursts that were running at the last tick, or have started since.
+    pulsing: Vec<FlowIx>,
     rng: ChaCha8Rng,
 }
 
 impl Sessions {
     pub fn new(rng: ChaCha8Rng) -> Self {
-        Self { to_come: Vec::new(), random: Vec::new(), next_step: 0, rng }
+        Self { to_come: Vec::new(), random: Vec::new(), next_step: 0, pulsing: Vec::new(), rng }
     }
 
     /// The scenario's time 0 is `zero`.
@@ -59,7 +61,21 @@ impl Sessions {
         if change == Change::Start && scenario.flows[index].arrivals == Arrivals::Random {
             self.random.push(index);
         }
+        if change == Change::Start && scenario.flows[index].pulse.is_some() {
+            self.pulsing.push(index);
+        }
         Some((change, index))
+    }
+
+    /// Begins and ends bursts. Call it at every tick, with the scenario's `time`.
+    pub fn pulse(&mut self, time: Nanos, now: Nanos, scenario: &Scenario, fluid: &mut Fluid) {
+        self.pulsing.retain(|&flow| fluid.flows[flow].running);
+        for &index in &self.pulsing {
+            let bps = scenario.flows[index].bps_at(time);
+            if bps != fluid.flows[index].sent.bps {
+                fluid.set_rate(now, index, bps);
+            }
+        }
     }
 
     /// If a step is due, draws how many packets each flow with random arrivals sends in it.

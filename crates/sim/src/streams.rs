@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use neap_core::{FlowId, NodeId, StreamCount, StreamId};
+use neap_core::{FlowId, NodeId, PathTest, StreamCount, StreamId};
 use neap_scenario::{FlowIx, Nanos, SECOND};
 use rustc_hash::FxHashMap;
 
@@ -57,14 +57,16 @@ struct Totals {
 }
 
 impl Totals {
-    fn set(&mut self, now: Nanos, share: &mut Share, (ingress, dest, id): Key, pps: [f64; 2]) {
+    fn index_of(&mut self, (ingress, dest, id): Key) -> usize {
+        *self.index.entry((ingress, dest, id.bits())).or_insert_with(|| {
+            self.ends.push(Default::default());
+            self.ends.len() - 1
+        })
+    }
+
+    fn set(&mut self, now: Nanos, share: &mut Share, key @ (_, _, id): Key, pps: [f64; 2]) {
         let old = share.stream.map(|it| it.1);
-        let new = share.stream.filter(|it| it.0 == id).map(|it| it.1).unwrap_or_else(|| {
-            *self.index.entry((ingress, dest, id.bits())).or_insert_with(|| {
-                self.ends.push(Default::default());
-                self.ends.len() - 1
-            })
-        });
+        let new = share.stream.filter(|it| it.0 == id).map(|it| it.1).unwrap_or_else(|| self.index_of(key));
         share.stream = Some((id, new));
         for (end, own) in share.ends.iter_mut().enumerate() {
             let (before, after) = (own.micro_pps, (pps[end] * 1e6) as u64);
@@ -92,6 +94,8 @@ pub struct Streams {
     flows: Vec<Share>,
     by_digest: FxHashMap<(NodeId, NodeId, u16), FlowIx>,
     tests: BTreeMap<(NodeId, NodeId), Share>,
+    /// When each route may next test a path with a single packet.
+    next_single_tests: BTreeMap<(NodeId, NodeId), Nanos>,
 }
 
 impl Streams {
@@ -107,6 +111,19 @@ impl Streams {
     /// The same for a route's test of a path.
     pub fn set_test(&mut self, now: Nanos, key: Key, pps: [f64; 2]) {
         self.totals.set(now, self.tests.entry((key.0, key.1)).or_default(), key, pps);
+    }
+
+    /// Counts a single packet of a test, of which this `share` arrives, unless the last was too short a time ago.
+    pub fn add_test(&mut self, now: Nanos, key: Key, share: f64) {
+        let next = self.next_single_tests.entry((key.0, key.1)).or_default();
+        if now >= *next {
+            *next = now + PathTest::EVERY.0 * 1000;
+            let stream = self.totals.index_of(key);
+            self.totals.ends[stream]
+                .iter_mut()
+                .zip([1.0, share])
+                .for_each(|(end, more)| end.total.bits += more);
+        }
     }
 
     pub fn destinations(&self, now: Nanos, ingress: NodeId) -> Vec<NodeId> {

@@ -23,9 +23,9 @@ const MOST_OWED: f64 = 2.0;
 
 #[derive(Clone)]
 pub struct Wire {
-    /// All the data ever given to the wire: what fits its size limit, and what does not.
+    /// All the data ever given to the wire: what may pass, and what it refuses for its size or its port.
     fitting: Tally,
-    too_big: Tally,
+    refused: Tally,
     /// What other people's TCP transfers offer the same queue.
     foreign: Stream,
     pipe: Pipe,
@@ -47,7 +47,7 @@ pub struct Wire {
     last_tally: Tally,
 }
 
-/// What a wire does to the flows on it that fit its size limit.
+/// What a wire does to the flows on it that it does not refuse.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Shares {
     /// The share that will arrive some time.
@@ -66,7 +66,7 @@ impl Wire {
     pub fn new(pipe: Pipe, rng: &mut impl Rng) -> Self {
         Self {
             fitting: Tally::default(),
-            too_big: Tally::default(),
+            refused: Tally::default(),
             foreign: Stream::default(),
             pipe,
             rng: Xoshiro256PlusPlus::from_rng(rng),
@@ -120,12 +120,13 @@ impl Wire {
 
     /// All the data that the wire was ever given.
     pub fn sent(&self, now: Nanos) -> Count {
-        plus(self.fitting.at(now), self.too_big.at(now))
+        plus(self.fitting.at(now), self.refused.at(now))
     }
 
     /// The mean size of the data that is too big for it, or zero.
     pub fn too_big_bytes(&self) -> usize {
-        self.too_big.stream.packet_bytes.ceil() as usize
+        let bytes = self.refused.stream.packet_bytes.ceil() as usize;
+        if self.pipe.params().blocked_port.is_some() && self.pipe.params().fits(bytes) { 0 } else { bytes }
     }
 
     pub fn set_taken(&mut self, now: Nanos, taken: bool) -> bool {
@@ -133,11 +134,11 @@ impl Wire {
         std::mem::replace(&mut self.taken, taken) != taken
     }
 
-    pub fn set_data(&mut self, now: Nanos, fitting: Stream, too_big: Stream) {
+    pub fn set_data(&mut self, now: Nanos, fitting: Stream, refused: Stream) {
         self.book(now);
         self.pipe.set_fluid(now, fitting.bps() + self.foreign.bps(), fitting.pps + self.foreign.pps);
         self.fitting.set_stream(now, fitting);
-        self.too_big.set_stream(now, too_big);
+        self.refused.set_stream(now, refused);
     }
 
     pub fn foreign_bps(&self) -> f64 {
@@ -146,7 +147,7 @@ impl Wire {
 
     pub fn set_foreign(&mut self, now: Nanos, bps: f64) {
         self.foreign = Stream::new(bps, BULK_BYTES as f64);
-        self.set_data(now, self.fitting.stream, self.too_big.stream);
+        self.set_data(now, self.fitting.stream, self.refused.stream);
     }
 
     /// Changes the underlay.

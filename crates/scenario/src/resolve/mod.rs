@@ -13,6 +13,8 @@ use crate::file::{self, EventEntry, FlowEntry, HostEntry, NodeEntry, ScenarioFil
 use crate::*;
 
 const PERIOD_MS: RangeInclusive<f64> = 0.1..=60_000.0;
+/// The simulator follows bursts in steps of 10 ms, and a flow that pauses for 10 s counts as a new one.
+const PULSE_MS: RangeInclusive<f64> = 10.0..=9_000.0;
 /// A century either way.
 const CLOCK_OFFSET_S: RangeInclusive<f64> = -3.2e9..=3.2e9;
 
@@ -178,16 +180,32 @@ impl<'a> Resolver<'a> {
         let rate_bps = within("rate_mbit", flow.rate_mbit, FLOW_MBIT)? * 1e6;
         let Range { start, end: stop } = lifetime(flow.start_s, flow.stop_s)?;
         let kind = flow.kind.unwrap_or_default();
-        let only_steady =
-            [("packet_bytes", flow.packet_bytes.is_some()), ("arrivals", flow.arrivals.is_some())];
+        let only_steady = [
+            ("packet_bytes", flow.packet_bytes.is_some()),
+            ("arrivals", flow.arrivals.is_some()),
+            ("on_ms", flow.on_ms.is_some()),
+        ];
         if let Some((field, _)) = only_steady.into_iter().find(|&(_, given)| given && kind == FlowKind::Bulk)
         {
             return Err(Error::new(field, "is for steady flows, and TCP chooses its own; remove it"));
         }
         let packet_bytes = flow.packet_bytes.map(|bytes| packet_size("packet_bytes", bytes)).transpose()?;
         let (arrivals, priority) = (flow.arrivals.unwrap_or_default(), flow.priority.unwrap_or_default());
-        let protect = flow.protect.unwrap_or(false);
-        Ok(Flow { from, to, rate_bps, kind, start, stop, packet_bytes, arrivals, priority, protect })
+        let (protect, port, pulse) = (flow.protect.unwrap_or(false), flow.port, pulse(flow)?);
+        Ok(Flow {
+            from,
+            to,
+            rate_bps,
+            kind,
+            start,
+            stop,
+            packet_bytes,
+            arrivals,
+            priority,
+            protect,
+            port,
+            pulse,
+        })
     }
 
     /// `None` for a signal that has no effect, such as a second `kill`.
@@ -246,6 +264,18 @@ impl<'a> Resolver<'a> {
     }
 }
 
+fn pulse(flow: &FlowEntry) -> Checked<Option<Pulse>> {
+    let span = |field, ms| within(field, ms, PULSE_MS).map(|ms| from_seconds(ms / 1e3));
+    match (flow.on_ms, flow.off_ms) {
+        (None, None) => Ok(None),
+        (Some(_), Some(_)) if flow.arrivals == Some(Arrivals::Random) => {
+            Err(Error::new("arrivals", "does not go with bursts; remove it, or `on_ms` and `off_ms`"))
+        }
+        (Some(on), Some(off)) => Ok(Some(Pulse { on: span("on_ms", on)?, off: span("off_ms", off)? })),
+        _ => Err(Error::new("on_ms", "goes with `off_ms`; give both, or neither")),
+    }
+}
+
 fn throttle(event: &EventEntry) -> Checked<Option<Throttle>> {
     let span = |field, ms: Option<f64>, range| {
         let ms = ms.ok_or_else(|| Error::new(field, "is missing; give a time in milliseconds"))?;
@@ -275,6 +305,8 @@ fn refuse_foreign_fields(event: &EventEntry) -> Checked<()> {
         ("loss", event.loss.is_some(), set),
         ("data_loss", event.data_loss.is_some(), set),
         ("max_bytes", event.max_bytes.is_some(), set),
+        ("blocked_port", event.blocked_port.is_some(), set),
+        ("damages", event.damages.is_some(), set),
         ("cross_mbit", event.cross_mbit.is_some(), set),
         ("policed", event.policed.is_some(), set),
         ("uplink", event.uplink.is_some(), set),

@@ -1,9 +1,12 @@
 //! One fluid, and the path that it takes.
 
-use neap_core::{FlowId, LinkId, NodeId, PathId, PathLabel, Priority, StreamId, Table};
-use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx};
+use neap_core::{
+    FlowId, FlowKind, LinkId, NodeId, PathId, PathLabel, Priority, Service, Services, StreamId, Table,
+};
+use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, PacketKind};
 
 use crate::counts::Ramp;
+use crate::meters::Change;
 use crate::queue::Offer;
 use crate::{node_id, streams};
 
@@ -22,6 +25,7 @@ pub struct Flow {
     /// The size of its packets on a tunnel, and how many bits it puts there for each of its own.
     pub bytes: usize,
     pub(super) inflation: f64,
+    pub(super) port: Option<u16>,
     pub running: bool,
     /// Whether the path reaches the destination.
     pub lit: bool,
@@ -59,6 +63,27 @@ impl Flow {
     pub(super) fn waypoints<'t>(&self, table: &'t Table) -> (PathId, &'t [LinkId]) {
         let detours = table.detours(self.ends().1);
         detours.map_or((PathId::VECTOR, &[]), |detours| detours.path_of(self.id, self.path_id))
+    }
+
+    pub fn kind(&self) -> PacketKind {
+        PacketKind { bytes: self.bytes, port: self.port }
+    }
+
+    /// Those of a client with a port of its own, and of the destination's server.
+    pub(super) fn services(&self) -> Option<Services> {
+        let server = u32::from(self.port?);
+        let ports = [self.id.0 | 1 << 31, server].map(Service);
+        Some(Services { sockets: [self.id.0 | 3 << 30, (self.dest + 1) << 16 | server].map(Service), ports })
+    }
+
+    /// A flow that stands for many is of no kind.
+    pub(super) fn kinds(&self) -> impl Iterator<Item = FlowKind> + use<> {
+        self.services().map(|it| FlowKind::all_of(self.priority, Some(it))).into_iter().flatten()
+    }
+
+    /// What a meter is told when its rate goes from the first to the second.
+    pub(super) fn change(&self, bps: [u64; 2]) -> Change {
+        Change { bps, packet_bytes: self.port.map(|_| self.bytes) }
     }
 
     pub(super) fn ends(&self) -> (NodeId, NodeId) {

@@ -1,5 +1,7 @@
 //! What the fluids on one direction of a tunnel add up to.
 
+use neap_scenario::{PacketKind, Params};
+
 use crate::counts::Stream;
 use crate::queue::Queue;
 use crate::wire::Shares;
@@ -26,9 +28,9 @@ impl Sum {
 /// The flows on one direction.
 #[derive(Clone)]
 pub(super) struct Load {
-    /// Those whose packets fit `max_bytes`, and the others.
+    /// Those whose packets may pass, and those that `params` refuses.
     pub(super) sums: [Sum; 2],
-    pub(super) max_bytes: usize,
+    pub(super) params: Params,
     pub(super) shares: Shares,
     pub(super) flows: Vec<u32>,
     pub(super) tcp_flows: u32,
@@ -44,11 +46,12 @@ impl Load {
         (self.sums[0].bps + self.sums[1].bps) as f64
     }
 
-    pub(super) fn sum_for(&mut self, bytes: usize) -> &mut Sum {
-        &mut self.sums[usize::from(bytes > self.max_bytes)]
+    pub(super) fn sum_for(&mut self, kind: PacketKind) -> &mut Sum {
+        &mut self.sums[usize::from(self.params.refuses(kind))]
     }
 
-    pub(super) fn shares_for(&self, bytes: usize) -> Shares {
-        if bytes > self.max_bytes { Shares::NONE } else { self.shares }
+    /// Damaged packets are counted at the far end, and are followed no further.
+    pub(super) fn shares_for(&self, kind: PacketKind) -> Shares {
+        if self.params.refuses(kind) || self.params.damages { Shares::NONE } else { self.shares }
     }
 }

@@ -6,6 +6,7 @@
 mod crowds;
 mod leaves;
 mod network;
+mod peak;
 mod random;
 mod restless;
 mod schedule;
@@ -29,23 +30,27 @@ const QUIET_S: [f64; 5] = [82.0, 82.0, 82.0, 82.0, 200.0];
 /// A kind of scenario to draw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Family {
+    /// Herds and overloads of several priorities on shaped lines, with faults that pick flows or come again and again.
+    Peak,
     /// Faults and overloads, on lines that otherwise hold still and hosts that have endless time.
     Faults,
     /// Restless lines, shared stages, and hosts that stall or are short of time.
     Hosts,
-    /// The faults and overloads of the first, in sites whose leaves lie behind gateways.
+    /// The faults and overloads of [`Self::Faults`], in sites whose leaves lie behind gateways.
     Leaves,
-    /// The scenarios of the first and the third in turn, with a tenth of their flows protected.
+    /// The scenarios of [`Self::Faults`] and [`Self::Leaves`] in turn, with a tenth of their flows protected.
     Protected,
     /// Up to thousands of routes between leaves, over narrow trunks in a row.
     Crowds,
 }
 
 impl Family {
-    pub const ALL: [Self; 5] = [Self::Faults, Self::Hosts, Self::Leaves, Self::Protected, Self::Crowds];
+    pub const ALL: [Self; 6] =
+        [Self::Peak, Self::Faults, Self::Hosts, Self::Leaves, Self::Protected, Self::Crowds];
 
     pub fn name(self) -> &'static str {
         match self {
+            Self::Peak => "peak",
             Self::Faults => "faults",
             Self::Hosts => "hosts",
             Self::Leaves => "leaves",
@@ -68,6 +73,10 @@ impl Family {
                 // The same seed of the other family has nothing in common with it.
                 let rng = &mut side_stream(&ChaCha8Rng::seed_from_u64(seed), u64::MAX);
                 ScenarioFile { name: format!("search-hosts-{seed}"), seed, ..restless::draw(rng) }
+            }
+            Self::Peak => {
+                let rng = &mut side_stream(&ChaCha8Rng::seed_from_u64(seed), u64::MAX - 3);
+                ScenarioFile { name: format!("search-peak-{seed}"), seed, ..peak::draw(rng) }
             }
             Self::Crowds => {
                 let rng = &mut side_stream(&ChaCha8Rng::seed_from_u64(seed), u64::MAX - 2);
@@ -139,7 +148,7 @@ impl Trial {
 
     pub fn replay_command(&self) -> String {
         match self.family {
-            Family::Faults => format!("neap-lab search --replay {}", self.seed),
+            Family::Peak => format!("neap-lab search --replay {}", self.seed),
             family => format!("neap-lab search --family {} --replay {}", family.name(), self.seed),
         }
     }

@@ -5,6 +5,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
+use super::peak::PORTS;
 use super::random::{pick, round, spread};
 
 const YEAR_S: f64 = 365.0 * 86_400.0;
@@ -23,9 +24,12 @@ struct Schedule<'a> {
     events: Vec<EventEntry>,
 }
 
+/// Adds a fault that begins at some time.
+type Fault = fn(&mut Schedule, f64);
+
 pub fn draw(file: &ScenarioFile, rng: &mut ChaCha8Rng) -> Vec<EventEntry> {
     // Each schedule has only some kinds of fault, which finds more than every schedule having all of them.
-    let all: [fn(&mut Schedule, f64); 14] = [
+    let all: [Fault; 14] = [
         |schedule, at| schedule.crash(at),
         |schedule, at| schedule.crash_loop(at),
         |schedule, at| schedule.stop(at),
@@ -42,11 +46,31 @@ pub fn draw(file: &ScenarioFile, rng: &mut ChaCha8Rng) -> Vec<EventEntry> {
         |schedule, at| schedule.throttle(at),
     ];
     let all = pick(rng, &[&all[..HARD_KINDS], &all[HARD_KINDS..], &all, &all]);
+    draw_from(all, 30.0, file, rng)
+}
+
+/// A few faults, most of them of the kinds that pick some flows or that come again and again.
+pub fn draw_with_relapses(file: &ScenarioFile, rng: &mut ChaCha8Rng) -> Vec<EventEntry> {
+    let all: [Fault; 8] = [
+        |schedule, at| schedule.blocked_port(at),
+        |schedule, at| schedule.damaging_relay(at),
+        |schedule, at| schedule.stalling_relay(at),
+        |schedule, at| schedule.slow_crash_loop(at),
+        |schedule, at| schedule.crash(at),
+        |schedule, at| schedule.stop(at),
+        |schedule, at| schedule.cut(at),
+        |schedule, at| schedule.underlay(at),
+    ];
+    draw_from(&all, 5.0, file, rng)
+}
+
+/// Fewer than `most` faults, of some of `all` the kinds.
+fn draw_from(all: &[Fault], most: f64, file: &ScenarioFile, rng: &mut ChaCha8Rng) -> Vec<EventEntry> {
     let count = rng.random_range(1..=all.len());
     let kinds: Vec<_> = all.sample(rng, count).copied().collect();
     let (first, spell) = (rng.random_range(0.0..15.0), spread(rng, 0.5, 40.0));
     let mut times: Vec<_> =
-        (0..spread(rng, 1.0, 30.0) as usize).map(|_| rng.random_range(0.0..spell)).collect();
+        (0..spread(rng, 1.0, most) as usize).map(|_| rng.random_range(0.0..spell)).collect();
     times.sort_by(f64::total_cmp);
 
     let longest_s = pick(rng, &[1.0, 5.0, 5.0, 20.0, 20.0, 20.0, 20.0, 300.0]);
@@ -85,6 +109,16 @@ impl<'a> Schedule<'a> {
             let until = at + spread(self.rng, 0.005, 1.0);
             self.fail_node(node, Verb::Kill, at, Some(until));
             at = until + lives_s * self.rng.random_range(0.5..1.5);
+        }
+    }
+
+    /// A node lives for long enough between its crashes to draw traffic back.
+    fn slow_crash_loop(&mut self, at: f64) {
+        let (node, period_s) = (self.any_node(), spread(self.rng, 8.0, 45.0));
+        for nth in 0..self.rng.random_range(3..6) {
+            let at = at + period_s * f64::from(nth);
+            let until = at + spread(self.rng, 0.2, 4.0);
+            self.fail_node(node, Verb::Kill, at, Some(until));
         }
     }
 
@@ -170,6 +204,22 @@ impl<'a> Schedule<'a> {
         }
     }
 
+    fn blocked_port(&mut self, at: f64) {
+        let (tunnel, until, port) = (self.any_tunnel(), self.long_until(at), pick(self.rng, &PORTS));
+        let tunnel = self.either_way(tunnel);
+        self.set(&tunnel, at, until, |event| &mut event.blocked_port, [Some(port), None]);
+    }
+
+    /// A node damages all the data that it sends.
+    fn damaging_relay(&mut self, at: f64) {
+        let (file, node, until) = (self.file, self.any_node(), self.long_until(at));
+        let ways = file.tunnels.iter().flat_map(|it| [(&it.a, &it.b), (&it.b, &it.a)]);
+        for (a, b) in ways.filter(|way| *way.0 == file.nodes[node].name) {
+            let tunnel = TunnelEntry { a: a.clone(), b: b.clone(), ..<_>::default() };
+            self.set(&tunnel, at, until, |event| &mut event.damages, [true, false]);
+        }
+    }
+
     fn heavy_loss(&mut self, at: f64) {
         let (tunnel, until, loss) = (self.any_tunnel(), self.perhaps_until(at), spread(self.rng, 0.1, 0.9));
         if self.rng.random() {
@@ -204,6 +254,17 @@ impl<'a> Schedule<'a> {
         let (node, until) = (self.any_node(), self.perhaps_until(at));
         let period_ms = pick(self.rng, &[10.0, 50.0, 100.0, 100.0]);
         let run_ms = round(period_ms * self.rng.random_range(0.05..0.9));
+        self.set_throttle(node, at, until, [run_ms, period_ms]);
+    }
+
+    /// A node stands still for a moment every few seconds.
+    fn stalling_relay(&mut self, at: f64) {
+        let (node, until) = (self.any_node(), self.long_until(at));
+        let (stall_ms, period_ms) = (spread(self.rng, 30.0, 300.0), spread(self.rng, 1_000.0, 10_000.0));
+        self.set_throttle(node, at, until, [round(period_ms - stall_ms), period_ms]);
+    }
+
+    fn set_throttle(&mut self, node: usize, at: f64, until: Option<f64>, [run_ms, period_ms]: [f64; 2]) {
         for (at, run_ms) in [(at, run_ms)].into_iter().chain(until.map(|until| (until, period_ms))) {
             let event = self.on_node(round(at), Verb::Throttle, node);
             self.events.push(EventEntry { run_ms: Some(run_ms), period_ms: Some(period_ms), ..event });
@@ -298,6 +359,11 @@ impl<'a> Schedule<'a> {
 
     fn until(&mut self, at: f64) -> f64 {
         at + spread(self.rng, 0.05, self.longest_s)
+    }
+
+    /// Half of these faults last for good, and the others for long enough to be found.
+    fn long_until(&mut self, at: f64) -> Option<f64> {
+        self.rng.random_bool(0.5).then(|| at + spread(self.rng, 5.0, 60.0))
     }
 
     fn perhaps_until(&mut self, at: f64) -> Option<f64> {

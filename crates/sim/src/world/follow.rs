@@ -22,13 +22,14 @@ impl World<'_, '_> {
             self.fluid.flows[index].last_delay = self.delay(index, |_| None);
             let bps = match (change, flow.kind) {
                 (Change::Stop, _) => 0.0,
-                (Change::Start, FlowKind::Steady) => flow.rate_bps,
+                (Change::Start, FlowKind::Steady) => flow.bps_at(flow.start),
                 (Change::Start, FlowKind::Bulk) => flow.rate_bps.min(bulk::FIRST_BPS),
             };
             self.fluid.set_rate(self.front, index, bps);
             self.fluid.set_running(index, starts);
             self.fluid.route(self.front, index, self.scenario, &self.tables);
             if starts {
+                self.fluid.test_by_first_packet(self.front, index, self.scenario, &self.tables);
                 self.report_path(index);
                 self.begin_samples(index);
             }
@@ -232,8 +233,8 @@ impl World<'_, '_> {
         while let Some(dir) = self.fluid.changed_dirs.pop() {
             let (offered_bps, queue) = (self.fluid.load_bps(dir), self.fluid.queue(dir));
             let passing = if offered_bps > queue.pace_bps { queue.pace_bps / offered_bps } else { 1.0 };
-            let [fitting, too_big] = self.fluid.streams(dir);
-            let offered = Stream::new(offered_bps, offered_bps / 8.0 / (fitting.pps + too_big.pps));
+            let [fitting, refused] = self.fluid.streams(dir);
+            let offered = Stream::new(offered_bps, offered_bps / 8.0 / (fitting.pps + refused.pps));
             let (sender, link) = self.fleet.sender(dir);
             let Link { counts, wire, .. } = &mut sender.links[link];
             let repair_bps = self.fluid.repair_bps(dir);
@@ -243,7 +244,7 @@ impl World<'_, '_> {
             counts.bulk.set_rate(now, queue.bulk_bps);
             (counts.bulk_flows, counts.unyielding) = (queue.bulk_flows, queue.unyielding);
             counts.is_mixed = queue.is_mixed;
-            wire.set_data(now, fitting.thinned(passing), too_big.thinned(passing));
+            wire.set_data(now, fitting.thinned(passing), refused.thinned(passing));
             let tally = wire.next_tally(now);
             self.post_tally(dir, tally);
             self.stir_queue(dir);

@@ -43,9 +43,9 @@ pub struct Tracers {
     pub(super) held: Vec<Vec<u32>>,
     /// Apart from the nodes' own, so that tracers never change what a router sees.
     pub(super) rng: ChaCha8Rng,
-    /// For each direction, as of the last tick: its delay, and the largest packet that it carries, unless it drops
-    /// all data. The wires themselves are in other threads' caches, and so are the nodes with their slices.
-    pub(super) delays: Vec<Option<(Nanos, usize)>>,
+    /// For each direction, as of the last tick: its delay, unless it drops or damages all data.
+    /// The wires themselves are in other threads' caches, and so are the nodes with their slices.
+    pub(super) delays: Vec<Option<Nanos>>,
     pub slices: Vec<Slices>,
     pub(super) next_routine: usize,
     pub(super) routine_credit: f64,
@@ -85,8 +85,7 @@ impl Tracers {
     }
 }
 
-fn delay(now: Nanos, wire: &Wire) -> Option<(Nanos, usize)> {
+fn delay(now: Nanos, wire: &Wire) -> Option<Nanos> {
     let pipe = wire.pipe();
-    let max_bytes = pipe.params().max_bytes.unwrap_or(usize::MAX);
-    (pipe.fluid_spared() > 0.0).then(|| (pipe.mean_delay(now, PACKET_BYTES), max_bytes))
+    (pipe.fluid_spared() > 0.0 && !pipe.params().damages).then(|| pipe.mean_delay(now, PACKET_BYTES))
 }

@@ -251,6 +251,7 @@ impl<'a, 'o> World<'a, 'o> {
             }
             self.run_until(self.zero + tick);
             self.start_and_stop_flows();
+            self.sessions.pulse(tick, self.now, scenario, &mut self.fluid);
             self.sessions.draw_arrivals(self.now, scenario, &mut self.fluid);
             self.settle_flows();
             if tick.is_multiple_of(SAMPLE_GAP) {

@@ -141,8 +141,8 @@ impl World<'_, '_> {
         if !trail.is_empty() {
             self.judge.relayed(dir, time);
         }
-        let fits = |way: &(Nanos, usize)| self.fluid.flows[tracer.flow].bytes <= way.1;
-        let Some((delay, _)) = self.tracers.delays[dir].filter(fits) else {
+        let is_refused = self.fluid.refuses(dir, tracer.flow);
+        let Some(delay) = self.tracers.delays[dir].filter(|_| !is_refused) else {
             return self.end_tracer(slot, Fate::Lost);
         };
         tracer.nodes.push(self.scenario.hop(dir));

@@ -25,6 +25,7 @@ mod room;
 mod sabotage;
 mod search;
 mod series;
+mod services;
 mod shipped;
 mod skew;
 mod swings;

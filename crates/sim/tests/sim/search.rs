@@ -36,6 +36,18 @@ const RATES_WITH_HOSTS: &[(&str, f64)] = &[
     ("severe.stuck", 0.07),
 ];
 
+/// The same at peak, with priorities, bursts and faults that pick flows.
+const RATES_AT_PEAK: &[(&str, f64)] = &[
+    ("repair", 0.056),
+    ("flaps", 0.117),
+    ("locality", 0.041),
+    ("no_herding", 0.214),
+    ("severe.swings", 0.013),
+    ("severe.flaps", 0.041),
+    ("severe.dark", 0.02),
+    ("severe.stuck", 0.197),
+];
+
 fn search(family: Family, seeds: Range<u64>) -> Vec<Run> {
     let runs = Mutex::new(Vec::new());
     family.search(seeds, |trial| {
@@ -64,6 +76,11 @@ fn with_a_tenth_of_the_flows_protected_nothing_is_delivered_twice_and_no_verdict
 #[test]
 fn random_networks_on_troubled_hosts_never_loop_restart_unsafely_or_panic_and_seldom_fail_otherwise() {
     Rates { known: RATES_WITH_HOSTS, batch: 150 }.assert(|seeds| search(Family::Hosts, seeds));
+}
+
+#[test]
+fn random_networks_at_peak_never_loop_restart_unsafely_or_panic_and_fail_no_more_often_otherwise() {
+    Rates { known: RATES_AT_PEAK, batch: 30 }.assert(|seeds| search(Family::Peak, seeds));
 }
 
 /// Each once did so in its own draw, for a cause that has been fixed.
