@@ -65,7 +65,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Paths for protected flows](paths-for-protected-flows.md)
 - [Delivering a protected packet once](protection-never-twice.md)
 - [Repairing a sole path: a delayed copy, or parity](protection-on-a-sole-path.md)
-- [Tenants](tenants.md)
+- [Tenants](tenants.md), and why [only the two ends enforce them](tenants-at-the-ends.md)
 - [What flows met: `neap sla`](sla.md)
 - [A dead site's gateways are checked together](a-dead-sites-gateways.md)
 - [The flaps that were left on `bursts`](flaps-left-on-bursts.md)

@@ -42,6 +42,7 @@ impl Config {
             policy_keys,
             policy: _,
             carried: _,
+            is_generated: _,
             version: _,
         } = self;
         let fixed = [

@@ -15,6 +15,9 @@ use crate::peer::{Encryption, PeerConfig, PeerKind};
 use crate::policy::{Policy, Signer};
 use crate::tenants;
 
+/// `neap fleet` replaces or removes a file only if it begins like this, and has a name and an id that the ids file knows
+/// together.
+pub(crate) const GENERATED: &str = "# Written by `neap fleet`. Edit the inventory, not this file.\n";
 /// The UDP port at both ends of every tunnel that is an interface.
 pub const PORT: u16 = 6327;
 /// It carries IPv6's least MTU inside VXLAN over IPv6, and QUIC's first datagram. Over a tunnel of 1,420 bytes it leaves
@@ -85,6 +88,8 @@ pub struct Config {
     pub policy: Option<Arc<Policy>>,
     /// The networks that have left the node's file, and that it announces only until its first policy comes.
     pub carried: Vec<IpNet>,
+    /// `neap fleet` has written the file, so every other node has the same tenants.
+    pub is_generated: bool,
     /// The [version](Self::version_of) of the file that this was loaded from.
     pub version: u32,
 }
@@ -135,9 +140,11 @@ impl Config {
 
     /// What is allowed, but is unlikely to do what its writer meant.
     pub fn warnings(&self) -> Vec<String> {
+        let is_own = !self.is_generated && !self.follows_policy();
         tenants::sharing_a_node(&self.tenants, &self.networks())
             .into_iter()
             .chain(tenants::one_sided(&self.tenants))
+            .chain(tenants::only_relayed(&self.tenants, &self.networks()).filter(|_| is_own))
             .chain(self.routing_warnings())
             .collect()
     }

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::classes::RawClass;
+use super::config::GENERATED;
 use super::config::{
     Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_TCP_MTU, MAIN_TABLE, Metrics, PORT, Xdp, history_dir,
 };
@@ -85,7 +86,8 @@ impl Config {
 
     pub fn load_without_key(file: &Path) -> Result<Self, Error> {
         let text = read(file, "name the configuration with --config")?;
-        let config = Self { version: Self::version_of(&text), ..Self::parse(file, &text)? };
+        let is_generated = text.starts_with(GENERATED.trim_end());
+        let config = Self { version: Self::version_of(&text), is_generated, ..Self::parse(file, &text)? };
         config.check_drops_nothing().map_err(|message| Error {
             file: file.to_owned(),
             line: None,
@@ -249,6 +251,7 @@ impl Source<'_> {
             policy_keys,
             policy: None,
             carried: Vec::new(),
+            is_generated: false,
             version: 0,
         };
         if config.follows_policy() && config.state_dir.is_none() {

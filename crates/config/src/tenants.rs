@@ -121,6 +121,20 @@ pub(crate) fn sharing_a_node(tenants: &[Tenant], networks: &[IpNet]) -> Option<S
     })
 }
 
+/// Tells a node with none of its tenants' addresses that it enforces nothing. Hosts with VNIs may be in no tenant.
+pub(crate) fn only_relayed(tenants: &[Tenant], networks: &[IpNet]) -> Option<String> {
+    let is_here = |tenant: &Tenant| {
+        let is_reached =
+            |it: &IpNet| tenant.may_reach.iter().any(|open| open.contains(it) || it.contains(open));
+        !tenant.vnis.is_empty() || networks.iter().any(|it| tenant.has_part_of(*it) || is_reached(it))
+    };
+    (!tenants.is_empty() && !tenants.iter().any(is_here)).then(|| {
+        "this node has no address of a tenant, and a relay refuses nothing; \
+         give these tenants to the nodes that have their addresses"
+            .into()
+    })
+}
+
 /// Names the first entry of a `may_reach` with addresses of another tenant that does not agree, and counts all such.
 pub(crate) fn one_sided(tenants: &[Tenant]) -> Option<String> {
     let owners = tenants.iter().flat_map(|tenant| tenant.prefixes.iter().map(move |&it| (it, tenant)));

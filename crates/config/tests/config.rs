@@ -402,4 +402,7 @@ fn what_tenants_cannot_do_gets_a_warning() {
     assert!(
         warnings(&format!("announce_via_default = ['10.0.0.0/14']\n{text}")).contains("never enter Neap")
     );
+    let relayed = text.replace("vni = '5-9'", "");
+    assert!(warnings(&relayed).contains("a relay refuses nothing"));
+    assert!(!warnings(&format!("announce = ['10.2.7.0/24']\n{relayed}")).contains("a relay refuses nothing"));
 }

@@ -19,7 +19,6 @@ use crate::peers::Peers;
 use crate::policy::Policies;
 use crate::prefixes::Prefixes;
 use crate::records::{Records, Sla};
-use crate::relay_tenants::{Relays, Source};
 use crate::restart::{CatchingUp, Handover, Restarts, Shutdown, Startup, ToRemember};
 
 const SAVE_EVERY: Span = Span::secs(60);
@@ -41,8 +40,6 @@ pub struct Node {
     host: HostView,
     prefixes: Prefixes,
     policies: Policies,
-    relays: Relays,
-    own_tenants: Source,
     drains: Drains,
     startup: Startup,
     shutdown: Shutdown,
@@ -89,8 +86,6 @@ impl Node {
                 handover.as_ref(),
             ),
             policies: Policies::new(&mut cx, now, handover.as_ref(), std::mem::take(&mut saved.silent_peers)),
-            relays: Relays::default(),
-            own_tenants: Source::default(),
             host: HostView::default(),
             drains: Drains::new(saved.drained),
             prefixes: Prefixes::new(now, &cx.config, &host.record, saved),
@@ -149,7 +144,6 @@ impl Node {
         let parts = [
             self.prefixes.deadline(&self.cx),
             self.policies.deadline(),
-            self.relays.deadline(),
             self.startup.deadline(&self.cx),
             self.shutdown.deadline(self.last_turn),
             self.restarts.deadline(self.last_turn),
@@ -221,7 +215,6 @@ impl Node {
             None => {}
         }
         self.take_events(now);
-        self.relays.advance(&mut self.cx, now);
         if self.peers.tend(&mut self.cx, now, &self.prefixes, |link| self.restarts.pauses.contains(link)) {
             self.next_save = now;
         }
@@ -299,7 +292,6 @@ impl Node {
         self.cx.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
         self.prefixes.reconfigure(&config);
         self.policies.enforce_tenants(&self.cx, &config);
-        self.relays.own_tenants_changed(&self.cx);
         self.cx.plane.traffic.classes.configure(&config.classes);
         if let Some((old, new)) = self.cx.config.policy.clone().zip(config.policy.as_ref()) {
             self.prefixes.forget_taken_networks(&mut self.cx, now, &old, new);
@@ -379,7 +371,6 @@ impl Node {
                 Event::Record(node) => {
                     prefixes.record_changed(cx, now, node);
                     restarts.record_changed(cx, now, node);
-                    self.relays.node_changed(cx, node);
                 }
                 Event::LinkUp { link, neighbour } => {
                     restarts.pauses.link_up(now, link, neighbour);
@@ -404,7 +395,6 @@ impl Node {
                     if has_come_or_gone {
                         prefixes.reach_changed(cx, now, dest);
                         self.sla.far_ends.reach_changed(cx, now, dest);
-                        self.relays.node_changed(cx, dest);
                         restarts.review(cx, now, dest);
                     }
                 }
@@ -610,9 +600,6 @@ impl Node {
             Errand::Carried => Answer::Carried(Carried { networks: self.cx.config.carried.clone() }),
             Errand::Underlay => Answer::Underlay(self.view().underlay()),
             Errand::Wrapped => self.view().wrapped(now).map_or_else(Answer::refused, Answer::Wrapped),
-            Errand::Tenants { digest, from } => {
-                self.own_tenants.part(&self.cx, digest, from).map_or_else(Answer::refused, Answer::Tenants)
-            }
             Errand::Known => Answer::Known(self.view().known_ids()),
             Errand::Suspects => Answer::Suspects(self.view().suspects()),
             Errand::Turn { drain, seconds } => {

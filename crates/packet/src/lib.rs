@@ -56,10 +56,7 @@ pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessio
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
 pub use reached::TunnelEnds;
 pub use switch::{Outgoing, Output, Switch};
-pub use tenant::{
-    Denial, RelayRules, RelayTenants, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, TenantsAhead,
-    UNFORWARDED_HOP_LIMIT,
-};
+pub use tenant::{Denial, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, UNFORWARDED_HOP_LIMIT};
 pub use traffic::{
     Arrived, Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Stranded, Traffic, TrafficTotals,
 };

@@ -110,30 +110,6 @@ impl PrefixTable {
         self.slots.longest(address).is_some_and(|(_, slot)| slot.service == Service::Lost)
     }
 
-    /// Whether another node may deliver packets for an address that this one serves. An exit does not know the others.
-    pub(crate) fn may_have_several_gateways(&self, address: IpAddr) -> bool {
-        self.slots
-            .longest(address)
-            .is_some_and(|(length, slot)| is_default(address, length) || !slot.speakers.is_empty())
-    }
-
-    /// Whether this node has a network around the address, other than a default route, though a longer prefix leads elsewhere.
-    pub(crate) fn is_wider_gateway(&self, address: IpAddr) -> bool {
-        self.lookup(address) != self.me
-            && self
-                .slots
-                .cover(address)
-                .any(|(length, slot)| self.is_ours(slot) && !is_default(address, length))
-    }
-
-    /// Whether another node has a network around the address, other than a default route, but may not send from it.
-    pub(crate) fn is_only_around(&self, me: NodeId, node: NodeId, address: IpAddr) -> bool {
-        let has_network = |(length, slot): (u8, &Slot)| {
-            !is_default(address, length) && slot.speakers.binary_search(&node).is_ok()
-        };
-        self.slots.cover(address).any(has_network) && !self.accepts(me, node, address)
-    }
-
     /// Whether the address is in a prefix that a repair may bring back.
     pub fn awaits(&self, address: IpAddr) -> bool {
         self.services(address).any(|it| it == Service::Lost)

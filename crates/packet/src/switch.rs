@@ -11,7 +11,7 @@ use neap_core::{Capabilities, EpochTag, LinkId, NodeId, PathLabel, Priority, Spa
 
 use crate::border::{Border, Server};
 use crate::fate::Fate;
-use crate::tenant::{Outlook, Tenancy};
+use crate::tenant::Tenancy;
 use crate::traffic::Arrived;
 use crate::view::View;
 use crate::{
@@ -134,18 +134,19 @@ impl Switch {
             Ok(dest) => dest,
             Err(fate) => return fate,
         };
-        let outlook = self.recorder.outlook(dest, &inner);
-        let is_doomed = outlook == Outlook::Refused;
+        if !tenancy.is_none() {
+            self.recorder.allow_errors(&inner);
+        }
         let dissection = Dissection::of(&inner);
-        let detours = view.table.detours(dest).filter(|_| outlook < Outlook::Awaited);
+        let detours = view.table.detours(dest);
         let mut placed = self.recorder.place(now, dest, &dissection, tenancy, detours);
-        let mut protection = (placed.class.is_protected() && !is_doomed)
-            .then(|| self.protect(now, view, &mut placed, &inner, outlook));
+        let mut protection =
+            placed.class.is_protected().then(|| self.protect(now, view, &mut placed, &inner));
         let trail = Trail::default();
         match self.next_hop(view, dest, trail, Waypoints::Chosen(placed.links)) {
             Ok(Some((link, tag, waypoints))) => {
                 let priority = placed.class.priority();
-                let (path, stamp) = self.recorder.count_departure(now, &placed, &inner, is_doomed);
+                let (path, stamp) = self.recorder.count_departure(now, &placed, &inner);
                 let mut room = [0; Stamp::SIZE];
                 let mut options = stamp.map_or(Options::NONE, |stamp| stamp.write(&mut room));
                 if let Some(all) = &mut protection {
@@ -165,10 +166,6 @@ impl Switch {
                 };
                 let size = self.send(now, link, &packet, output);
                 self.recorder.count_tenant(tenancy, size);
-                // The core would try to move or protect a flow that it knew of.
-                if is_doomed {
-                    return Fate::Originated;
-                }
                 self.recorder.count_flow(now, placed, &dissection, size);
                 if placed.class.is_protected() {
                     self.follow_with_copy(now, view, &placed, (&packet, size), output);
@@ -285,7 +282,7 @@ impl Switch {
         inner: &mut IpPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
-        let Some(tenancy) = self.recorder.check_leaving(view, ingress, inner) else { return Fate::Forbidden };
+        let Some(tenancy) = self.recorder.check_leaving(inner) else { return Fate::Forbidden };
         match self.border.leave(view, ingress, inner) {
             Ok(server) => {
                 if options.is_protected()
@@ -353,7 +350,7 @@ impl Switch {
                 Fate::Expired
             }
             Ok(Some((link, tag, waypoints))) => {
-                let Some(tenancy) = self.recorder.check_tenants(&inner) else { return Fate::Forbidden };
+                let tenancy = self.recorder.relayed_tenancy(&inner);
                 let header = Header { tag, ..header };
                 let Some(header) = for_neighbour(view, link, header) else {
                     inner.lower_ttl();

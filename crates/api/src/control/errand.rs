@@ -60,17 +60,8 @@ pub enum Errand {
     /// The VXLAN and Geneve flows that enter at the node with a tenant's address and a VNI in no tenant.
     /// Answered with [`Wrapped`]s, but refused by 0.4.0.
     Wrapped,
-    /// The node's tenants as text, from this byte on, if they have this digest. Answered with a [`TextPart`], but refused
-    /// by 0.4.0.
-    Tenants { digest: String, from: usize },
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
     Turn { drain: String, seconds: u8 },
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TextPart {
-    pub text: String,
-    pub is_last: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -414,7 +414,6 @@ pub enum Answer {
     Carried(errand::Carried),
     Underlay(errand::Underlay),
     Wrapped(Vec<errand::Wrapped>),
-    Tenants(errand::TextPart),
     AddressPairs(Vec<errand::FlowEnds>),
     Turn(String),
     Policy(Option<policy::Packed>),

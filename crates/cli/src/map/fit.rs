@@ -136,8 +136,6 @@ pub struct Fit {
     pub stranded: BTreeMap<[u16; 2], f64>,
     /// The tunnels that would get clearly more than now, each with the capacity that it needs. The greatest gain is first.
     pub takers: Vec<(usize, f64)>,
-    /// Each node that would send traffic on which it does not now, with the present ends of that traffic.
-    pub new_relays: BTreeSet<(u16, [u16; 2])>,
 }
 
 /// By id, each node's distance in microseconds, and the last tunnel on its way.
@@ -280,8 +278,7 @@ fn delay_ms(tunnel: &Tunnel) -> f64 {
 
 /// Flows of one size.
 struct Lot {
-    /// Its ends now, and afterwards.
-    was: [u16; 2],
+    /// Its ends after the drain.
     ends: [u16; 2],
     mbit: f64,
     each_mbit: f64,
@@ -294,15 +291,12 @@ pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl F
     for group in map.flows.iter().filter(|it| it.rate_mbit > 0.0 && it.count > 0) {
         groups.entry([group.from_id, group.to_id]).or_default().push(group);
     }
-    let (mut lots, mut relays, mut new_relays) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
-    let senders = |path: &[usize], was| Vec::from_iter(path.iter().map(|&it| (map.tunnels[it].from_id, was)));
+    let mut lots = Vec::new();
     for demand in demands {
         let (path, ends) = (network.present_path(demand), demand.becomes);
         network.add(&path, -demand.mbit);
-        let was = [demand.from, demand.to];
-        relays.extend(senders(&path, was));
-        let Some(groups) = groups.get(&was) else {
-            lots.push(Lot { was, ends, mbit: demand.mbit, each_mbit: demand.mbit });
+        let Some(groups) = groups.get(&[demand.from, demand.to]) else {
+            lots.push(Lot { ends, mbit: demand.mbit, each_mbit: demand.mbit });
             continue;
         };
         let share = demand.mbit / groups.iter().map(|it| it.rate_mbit).sum::<f64>();
@@ -311,14 +305,14 @@ pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl F
             let (mbit, each_mbit) = (group.rate_mbit * share, group.rate_mbit / f64::from(group.count));
             let needs =
                 if is_held_back && group.elastic && each_mbit >= LEAST_BULK_MBIT { BULK_NEEDS } else { 1.0 };
-            lots.push(Lot { was, ends, mbit: mbit * needs, each_mbit: each_mbit.min(mbit) * needs });
+            lots.push(Lot { ends, mbit: mbit * needs, each_mbit: each_mbit.min(mbit) * needs });
         }
     }
     lots.sort_by(|a, b| b.each_mbit.total_cmp(&a.each_mbit));
 
     let open = Open::new(map, drain);
     let mut stranded = BTreeMap::new();
-    for Lot { was, ends: ends @ [from, to], mut mbit, each_mbit } in lots {
+    for Lot { ends: ends @ [from, to], mut mbit, each_mbit } in lots {
         let is_open = |tunnel: usize| open.has(&map.tunnels, tunnel, from) && !is_suspect(map, ends, tunnel);
         while mbit > NOTHING_MBIT {
             let least = each_mbit.min(mbit);
@@ -328,7 +322,6 @@ pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl F
             let room = path.iter().map(|&tunnel| network.room(tunnel)).fold(f64::INFINITY, f64::min);
             let taken = ((room / least).floor().max(1.0) * least).min(mbit);
             network.add(&path, taken);
-            new_relays.extend(senders(&path, was).into_iter().filter(|it| !relays.contains(it)));
             mbit -= taken;
         }
         if mbit > NOTHING_MBIT {
@@ -354,7 +347,7 @@ pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl F
         network.queues.iter().filter(|it| it.load > TAKEN * it.load_before + TRICKLE_MBIT).collect();
     takers.sort_by(|a, b| (b.load - b.load_before).total_cmp(&(a.load - a.load_before)));
     let takers = takers.into_iter().filter_map(|it| Some((it.taker?, it.load / FILL))).collect();
-    Fit { shortages, stranded, takers, new_relays }
+    Fit { shortages, stranded, takers }
 }
 
 #[cfg(test)]

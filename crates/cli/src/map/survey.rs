@@ -202,10 +202,9 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
                 continue;
             }
             let doubts = is_rehearsed.then(|| rehearsals.doubts(&map, &fit.takers));
-            let refusals = Vec::from_iter(stricter_relays(&map, me, &fit));
             let mut obstacles = obstacles(&map, &Fit { shortages, ..fit });
             obstacles.extend((!obstacles.is_empty() && !later.is_empty()).then(|| LATER.into()));
-            obstacles.extend(refusals.into_iter().chain(later.refusals.certain.clone()));
+            obstacles.extend(later.refusals.certain.clone());
             return Ok(Verdict {
                 moved_mbit: demands.iter().fold(0.0, |sum, it| sum + it.mbit),
                 unknown_mbit: *unknown_mbit,
@@ -227,25 +226,6 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
         found.extend(exact.filter(|it| it.1.measured).map(|(key, it)| (key, it.capacity_mbit)));
     }
     unreachable!("all is settled in the last round")
-}
-
-/// Names the relays that would get more traffic, and enforce tenants which some of that has not been seen to pass.
-/// Refused traffic looks for no other path, so undoing the drain might not bring it back.
-fn stricter_relays(map: &FleetMap, me: u16, fit: &Fit) -> impl Iterator<Item = String> {
-    let tenants: BTreeMap<_, _> =
-        map.nodes.iter().filter_map(|it| Some((it.id, it.tenants.as_ref()?))).collect();
-    let may_refuse = |(relay, [from, to]): &&(u16, [u16; 2])| {
-        tenants.contains_key(relay)
-            && [from, to, &me].into_iter().all(|node| tenants.get(node) != tenants.get(relay))
-    };
-    let relays = BTreeSet::from_iter(fit.new_relays.iter().filter(may_refuse).map(|it| it.0));
-    let words = |relay| {
-        format!(
-            "{} would get traffic, and may refuse it, as it has other tenants than this node",
-            map.name(relay)
-        )
-    };
-    relays.into_iter().take(MOST_LISTED).map(words)
 }
 
 fn obstacles(map: &FleetMap, fit: &Fit) -> Vec<String> {

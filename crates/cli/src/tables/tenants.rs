@@ -40,8 +40,8 @@ pub(super) fn warnings(tenants: &Tenants) -> Vec<String> {
     });
     let unenforcing = names(&tenants.unenforcing_nodes).map(|nodes| {
         format!(
-            "Warning: these nodes are not known to enforce tenants: {nodes}. They have none, or they or a relay \
-             need an upgrade. Packets that pass only such nodes go unchecked."
+            "Warning: these nodes have no tenants: {nodes}. Relays check nothing, so packets between two \
+             such nodes go unchecked."
         )
     });
     differing.into_iter().chain(unenforcing).collect()

@@ -11,12 +11,11 @@ use toml::{Table, Value};
 use super::members::{End, Member};
 use super::signing::Signing;
 use super::tables::{Inventory, Node};
+use crate::config::GENERATED;
 use crate::peer::{DEFAULT_PORT, Endpoint};
 use crate::source::Text;
 use crate::values::{interface_name, visible};
 
-/// A file is replaced or removed only if it begins like this, and has a name and an id that the ids file knows together.
-pub const MARK: &str = "# Written by `neap fleet`. Edit the inventory, not this file.\n";
 const DEFAULT_INTERFACE: &str = "wg-{name}";
 const DEFAULT_KEY_FILE: &str = "/etc/neap/private.key";
 
@@ -86,7 +85,7 @@ impl Inventory {
         }
         let (name, addresses) = (Value::from(member.name), Value::from(addresses));
         let mut text =
-            format!("{MARK}name = {name}\nid = {}\naddresses = {addresses}\n{settings}", member.id);
+            format!("{GENERATED}name = {name}\nid = {}\naddresses = {addresses}\n{settings}", member.id);
 
         write_tables(&mut text, "class", classes)?;
         write_tables(&mut text, "tenant", self.tenant.iter().take_while(|_| signing.is_none()))?;

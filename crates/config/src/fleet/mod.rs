@@ -21,11 +21,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use self::files::MARK;
 use self::ids::Ids;
 use self::inventory::Fleet;
 use self::signing::Signing;
 use crate::config::Config;
+use crate::config::GENERATED;
 use crate::disk::replace_among_others;
 use crate::policy::{Lifted, Policy};
 use crate::source::{Source, read, read_bytes};
@@ -230,7 +230,8 @@ impl Marked {
             id: u16,
         }
         // Only the two lines that matter are read, so a slip elsewhere does not make the file another's.
-        let head = text.trim_start_matches('\u{feff}').strip_prefix(MARK.trim_end())?.split("\n[").next()?;
+        let head =
+            text.trim_start_matches('\u{feff}').strip_prefix(GENERATED.trim_end())?.split("\n[").next()?;
         let matters = |line: &&str| {
             line.split_once('=')
                 .is_some_and(|it| matches!(it.0.trim().trim_matches(['"', '\'']), "name" | "id"))

@@ -30,8 +30,6 @@ pub(crate) struct Context {
     /// The routes that are testing a path.
     pub(super) testing: BTreeSet<NodeId>,
     pub(super) protection: Shared,
-    /// See [`Router::set_refusals_foreseen`](crate::Router::set_refusals_foreseen).
-    pub refusals_foreseen: BTreeSet<NodeId>,
 }
 
 impl Context {

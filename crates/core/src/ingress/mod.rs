@@ -463,9 +463,7 @@ impl Ingress {
 
     fn leave_dark_paths(&mut self, node: &mut Node<'_>, dest: NodeId) {
         for dark in self.monitor.watches[&dest].dark_paths() {
-            let is_fault =
-                self.cx.refusals_foreseen.contains(&dest) || !steps::has_stricter_relay(node, &dark.steps);
-            let victims = if is_fault { dark.victims.clone() } else { Victims::default() };
+            let victims = dark.victims.clone();
             let (path, mut has_left, mut keeps_suspect) = (dark.id, false, false);
             self.with(node, dest, |entry, node, cx| {
                 has_left = entry.route.leave_dark_path(node, cx, dark);

@@ -1,7 +1,5 @@
 //! Runs admission, the ingress and the vector's optional changes, and carries probes and notices between them.
 
-use std::collections::BTreeSet;
-
 use super::Router;
 use super::traffic::Traffic;
 use crate::link::NEARLY_FAILED;
@@ -83,12 +81,6 @@ impl Router {
     /// The paths to `dest` that flows are kept off because they were dark, each as the nodes after this one.
     pub fn dark_paths(&self, dest: NodeId) -> Vec<Vec<NodeId>> {
         self.traffic.ingress.dark_paths(dest)
-    }
-
-    /// Names the destinations for which this node drops every packet that a relay on the vector's path refuses for
-    /// its tenants. Loss on the way to those is a fault, whatever tenants the relays have.
-    pub fn set_refusals_foreseen(&mut self, dests: BTreeSet<NodeId>) {
-        self.traffic.ingress.cx.refusals_foreseen = dests;
     }
 
     /// Probes one of this node's paths to `dest`, and returns its tunnels. They stop short of `dest` if the

@@ -60,13 +60,7 @@ impl View<'_> {
         let source =
             source.or_else(|| sources.min_by_key(|&it| rules.between([it, destination], None).is_err()))?;
         let Err(Denial::NotListed { tenant }) = rules.between([source, destination], None) else {
-            let dest = self.prefixes.directory().table().lookup(destination)?;
-            let is_refused = self.cx.plane.traffic.tenants.ahead.refuse(dest, [source, destination]);
-            return is_refused.then(|| {
-                format!(
-                    "those of a relay on the way keep {source} from {destination}; ask there for the reason"
-                )
-            });
+            return None;
         };
         let address = if rules.owner(source) == Some(tenant) { destination } else { source };
         let name = |tenant: usize| format!("tenant `{}`", Plain(&rules.tenants()[tenant].name));

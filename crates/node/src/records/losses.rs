@@ -54,11 +54,7 @@ impl RecentLosses {
     pub fn within(&self, cx: &Context, now: Time, since: Span) -> Vec<Losses> {
         let at = Time(now.0.saturating_sub(since.0));
         let flows = cx.plane.traffic.remembered_flows(now, |_, _| true);
-        // A flow that a relay refuses seems to have paused.
-        let ahead = &cx.plane.traffic.tenants.ahead;
-        let running = flows.iter().filter(|(flow, headers, _)| {
-            flow.rate > 0.0 || ahead.refuse(flow.dest, headers.outer_addresses())
-        });
+        let running = flows.iter().filter(|(flow, ..)| flow.rate > 0.0);
         let sending = BTreeSet::from_iter(running.map(|(flow, _, class)| (flow.dest, class.number())));
         let shares = |key: &(NodeId, u16), lost: fn(&Block) -> u64| {
             let blocks = self.0.get(key).map_or(&[][..], Vec::as_slice).iter().rev();

@@ -188,7 +188,7 @@ fn a_drain_does_not_count_on_a_tunnel_that_keeps_failing() {
 }
 
 #[test]
-fn a_drain_is_refused_if_another_relays_tenants_may_refuse_the_traffic() {
+fn another_relays_tenants_hold_up_no_drain() {
     let mut network = ring(5);
     network[3].config += ACME;
     network.add_address(1, "10.1.0.1");
@@ -197,9 +197,8 @@ fn a_drain_is_refused_if_another_relays_tenants_may_refuse_the_traffic() {
     let stream = network.stream(1, 4, 100);
     network[stream].source = [10, 1, 0, 1].into();
     network.run_for(Span::secs(10));
-    for command in ["drain --check", "drain"] {
-        network.refused(2, command, "node3 would get traffic, and may refuse it");
-    }
+    network.neap(2, "drain");
+    network.run_for(Span::secs(5));
     assert_eq!(network.lost(&[stream]), 0);
 }
 
@@ -483,12 +482,21 @@ fn a_check_of_a_trickle_knows_that_it_fits() {
     }
 }
 
+/// Has the tunnel drop what 10.1.0.1 sends.
+fn drop_acme(network: &mut Network, from: usize, to: usize) {
+    network
+        .wire(from, to)
+        .drop_if(|it| it.bytes.windows(4).any(|it| it == [10, 1, 0, 1]) && it.bytes[0] >= 0x80);
+}
+
 #[test]
-fn a_repeated_drain_fails_while_another_relay_refuses_the_traffic() {
+fn a_repeated_drain_fails_while_the_other_way_drops_the_traffic() {
     for command in ["drain", "drain to4"] {
         for is_refused in [false, true] {
             let mut network = ring(5);
-            network[3].config += if is_refused { ACME } else { "" };
+            if is_refused {
+                drop_acme(&mut network, 3, 5);
+            }
             network.add_address(1, "10.1.0.1");
             network.start_all();
             network.until_way_is(1, 2, 4);
@@ -498,7 +506,7 @@ fn a_repeated_drain_fails_while_another_relay_refuses_the_traffic() {
             network.neap(2, format!("{command} --force --wait 0").leak());
             network.run_for(Span::secs(90));
             if is_refused {
-                network.refused(2, command, "100% of the packets from node1 to node4");
+                network.refused(2, command, "traffic still passes");
             } else {
                 network.neap(2, command);
             }
@@ -510,7 +518,7 @@ fn a_repeated_drain_fails_while_another_relay_refuses_the_traffic() {
 #[test]
 fn but_not_for_the_loss_of_traffic_that_it_has_not_moved() {
     let mut network = ring(5);
-    network[3].config += ACME;
+    network[5].config += ACME;
     network.add_address(1, "10.1.0.1");
     network.start_all();
     network.until_way_is(1, 2, 4);
@@ -701,11 +709,10 @@ fn a_drain_is_undone_for_refusals_that_its_sample_has_missed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a repeated drain knows nothing of the loss before")]
-fn a_repeated_drain_passes_if_a_relay_on_both_ways_refuses_the_traffic() {
-    let mut network = ring(6);
-    network.plug_delayed(&[(4, 6, 1)]);
-    network[4].config += ACME;
+fn a_repeated_drain_passes_if_a_tunnel_on_both_ways_drops_the_traffic() {
+    let mut network = Network::new(6, &[(1, 2), (2, 4), (1, 3), (3, 5), (4, 6)]);
+    network.plug_delayed(&[(5, 4, 5)]);
+    drop_acme(&mut network, 4, 6);
     network.add_address(1, "10.1.0.1");
     network.start_all();
     network.until_way_is(1, 2, 4);
@@ -714,8 +721,5 @@ fn a_repeated_drain_passes_if_a_relay_on_both_ways_refuses_the_traffic() {
     network.run_for(Span::secs(20));
     assert!(network[refused].arrived.is_empty());
     network.neap(2, "drain --force");
-    let outcome = network.try_neap(2, "drain");
-    let is_blamed = outcome.as_ref().is_err_and(|it| it.contains("are no longer delivered"));
-    assert!(!is_blamed, "known issue: a repeated drain knows nothing of the loss before");
-    outcome.unwrap();
+    network.neap(2, "drain");
 }

@@ -45,8 +45,8 @@ fn flows_of(network: &mut Network, tenant: &str) -> String {
 }
 
 #[test]
-fn any_one_node_on_the_path_keeps_tenants_apart_and_names_those_that_do_not() {
-    for enforcing in 1..=3 {
+fn either_end_keeps_tenants_apart_and_names_the_nodes_that_do_not() {
+    for enforcing in [1, 3] {
         let mut network = network(3, &[(1, 2), (2, 3)], &[enforcing]);
         network.start_all();
         let [own, across] = [1, 2].map(|tenant| stream(&mut network, (1, 1), (tenant, 3)));
@@ -65,7 +65,7 @@ fn any_one_node_on_the_path_keeps_tenants_apart_and_names_those_that_do_not() {
         );
 
         let other = enforcing % 3 + 1;
-        assert!(tables::status(&network.status(enforcing)).contains("not known to enforce tenants: node"));
+        assert!(tables::status(&network.status(enforcing)).contains("have no tenants: node"));
         assert!(
             tables::status(&network.status(other))
                 .contains(&format!("keeps none apart, unlike node{enforcing}."))
@@ -83,7 +83,7 @@ fn any_one_node_on_the_path_keeps_tenants_apart_and_names_those_that_do_not() {
 
 #[test]
 fn nothing_slips_through_a_restart_of_the_only_node_that_checks() {
-    for enforcing in 1..=3 {
+    for enforcing in [1, 3] {
         let mut network = network(3, &[(1, 2), (2, 3)], &[enforcing]);
         network.start_all();
         let [own, across] = [1, 2].map(|tenant| stream(&mut network, (1, 1), (tenant, 3)));

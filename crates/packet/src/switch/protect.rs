@@ -6,7 +6,7 @@ use neap_core::{Capabilities, LinkId, NodeId, PathLabel, Priority, Protection, T
 use super::{Outgoing, Output, Switch, for_neighbour};
 use crate::fate::Fate;
 use crate::protection::{Arrival, Carried, DelayedCopy};
-use crate::tenant::{Outlook, Tenancy};
+use crate::tenant::Tenancy;
 use crate::view::View;
 use crate::{
     DataPacket, Header, IpPacket, Options, OptionsBuffer, Placement, STALE_AFTER, Sequence, Trail, Waypoints,
@@ -62,7 +62,6 @@ impl Switch {
         view: View<'a>,
         placed: &mut Placement<'a>,
         inner: &IpPacket<'_>,
-        outlook: Outlook,
     ) -> OptionsBuffer {
         let (dest, protection) = (placed.dest, protection(view, placed.dest));
         let link = first_link(view, dest, placed.links);
@@ -71,9 +70,7 @@ impl Switch {
         {
             placed.links = links;
         }
-        let has_paths = outlook == Outlook::Passes
-            && protection.is_some()
-            && link.is_some_and(|it| takes_options(view, it));
+        let has_paths = protection.is_some() && link.is_some_and(|it| takes_options(view, it));
         // Checksums also seem wrong if they cover more than we read, such as the last stop of a routing header.
         let is_unchecked = has_paths && inner.is_damaged();
         let wants_copy = |takes_unchecked| has_paths && (takes_unchecked || !is_unchecked);

@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
-use neap_core::NodeId;
-
 use super::definition::Tenancy;
+use super::own_errors;
 use super::registry::Tenants;
 use super::rules::{Denial, TenantRules, Verdict};
-use super::{own_errors, stray_errors};
 use crate::fragments::Fragment;
 use crate::icmp;
 use crate::ip::IpPacket;
@@ -30,13 +28,24 @@ impl Checker {
         Self { edition, rules, tally, verdicts: None }
     }
 
-    /// Whose the packet is, or `None` if it is refused.
+    /// Whose a packet is that this node relays. One that its tenants would refuse is nobody's.
     #[inline(always)]
-    pub fn check(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Option<Tenancy> {
-        if tenants.is_empty() { Some(Tenancy::NONE) } else { self.check_by_rules(tenants, packet) }
+    pub fn whose(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Tenancy {
+        if tenants.is_empty() { Tenancy::NONE } else { self.judge(tenants, packet).unwrap_or(Tenancy::NONE) }
     }
 
-    /// The same for a packet from the host. See [`own_errors`] and [`stray_errors`].
+    /// Whose a packet is that enters or leaves the overlay here, or `None` if it is refused.
+    #[inline(always)]
+    pub fn check(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Option<Tenancy> {
+        if tenants.is_empty() {
+            return Some(Tenancy::NONE);
+        }
+        let verdict =
+            self.judge(tenants, packet).and_then(|it| self.check_quote(tenants, packet).and(Ok(it)));
+        verdict.inspect_err(|it| self.tally.count(2 * it.tenant() + 1, packet.bytes().len())).ok()
+    }
+
+    /// The same for a packet from the host, which may first get another source. See [`own_errors`].
     #[inline(always)]
     pub fn check_entering(
         &mut self,
@@ -47,47 +56,29 @@ impl Checker {
         if !tenants.is_empty() && icmp::quote(packet).is_some() {
             self.refresh(tenants);
             own_errors::fit_source(&self.rules, &view.prefixes.in_tenants, packet);
-            own_errors::adopt_too_big(&self.rules, &tenants.delivered, packet);
-            if let Err(denial) = stray_errors::check(&self.rules, &tenants.delivered, view, packet) {
-                self.count_refused(denial, packet);
-                return None;
-            }
+            own_errors::adopt_too_big(&self.rules, &tenants.seen, packet);
         }
         self.check(tenants, packet)
     }
 
-    /// The same for a packet for the host, which entered the overlay at `ingress`.
-    #[inline(always)]
-    pub fn check_leaving(
-        &mut self,
-        tenants: &Tenants,
-        view: View<'_>,
-        ingress: NodeId,
-        packet: &IpPacket<'_>,
-    ) -> Option<Tenancy> {
-        let tenancy = self.check(tenants, packet)?;
-        if !tenancy.is_none()
-            && icmp::quote(packet).is_some()
-            && let Err(denial) = stray_errors::check_leaving(&self.rules, view, ingress, packet)
-        {
-            self.count_refused(denial, packet);
-            return None;
-        }
-        Some(tenancy)
-    }
-
     /// Whose loss it is if this packet of the host's is dropped, or `None` if it was never to pass. It counts nothing.
-    pub fn whose_loss(
-        &mut self,
-        tenants: &Tenants,
-        view: View<'_>,
-        packet: &IpPacket<'_>,
-    ) -> Option<Tenancy> {
+    pub fn whose_loss(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Option<Tenancy> {
         self.refresh(tenants);
-        stray_errors::check(&self.rules, &tenants.delivered, view, packet).ok()?;
+        self.check_quote(tenants, packet).ok()?;
         match self.rules.check(packet) {
             Ok(tenant) => Some(self.rules.tenancy(tenant)),
             Err(denial) => tenants.used_to_allow(packet).then(|| self.rules.tenancy(Some(denial.tenant()))),
+        }
+    }
+
+    /// An ICMP error about a flow that this node has not seen passes only as any other packet of its sender's would.
+    #[inline(always)]
+    fn check_quote(&self, tenants: &Tenants, packet: &IpPacket<'_>) -> Result<(), Denial> {
+        match icmp::quote(packet) {
+            Some(quote) if !tenants.seen.has_flow_of(quote) => {
+                self.rules.between([packet.source(), packet.destination()], None).map(drop)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -99,24 +90,19 @@ impl Checker {
     }
 
     #[inline(never)]
-    fn check_by_rules(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Option<Tenancy> {
+    fn judge(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Result<Tenancy, Denial> {
         self.refresh(tenants);
         let verdicts = self.verdicts.get_or_insert_with(PairCache::new);
-        let verdict = self.rules.check_with(packet, |vni| {
+        let tenant = self.rules.check_with(packet, |vni| {
             let work_out = || self.rules.between([packet.source(), packet.destination()], vni);
             verdicts.recall(vni.unwrap_or(u32::MAX).into(), packet, work_out)
-        });
-        let tenant = verdict.inspect_err(|it| self.count_refused(*it, packet)).ok()?;
+        })?;
         let fragment = if self.rules.has_vnis() { Fragment::of(packet.view()) } else { None };
         // Only the first fragment has the VNI. Without that one the others are of no use, so they may pass.
         let of_first = fragment.map(|it| {
             tenants.fragments.share([Some(it), None], self.rules.tenancy(tenant).position.into()) as usize
         });
-        Some(self.rules.tenancy(tenant.or(of_first)))
-    }
-
-    fn count_refused(&self, denial: Denial, packet: &IpPacket<'_>) {
-        self.tally.count(2 * denial.tenant() + 1, packet.bytes().len());
+        Ok(self.rules.tenancy(tenant.or(of_first)))
     }
 
     #[inline]

@@ -1,19 +1,15 @@
 //! Keeps customers apart, and says whose each packet is.
 //!
-//! The ingress, every relay and the egress each check a packet against their own tenants, by its addresses. Nothing on
-//! the wire says that a packet has been checked, so no node relies on another, which may be old or have other tenants.
+//! The ingress and the egress each check a packet against their own tenants, by its addresses, so one of them is enough.
+//! Relays refuse nothing. What passes therefore never depends on the path that a packet takes.
 
-mod ahead;
 mod checker;
 mod definition;
-mod delivered;
 mod own_errors;
 mod registry;
 mod rules;
-mod stray_errors;
+mod seen;
 
-pub(crate) use self::ahead::{Lookout, Outlook};
-pub use self::ahead::{RelayRules, RelayTenants, TenantsAhead};
 pub(crate) use self::checker::Checker;
 pub(crate) use self::definition::name_key;
 pub use self::definition::{Tenancy, Tenant};

@@ -10,8 +10,8 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
-use super::delivered::Delivered;
 use super::rules::{Denial, TenantRules};
+use super::seen::Seen;
 use crate::icmp;
 use crate::ip::IpPacket;
 
@@ -36,11 +36,11 @@ pub(super) fn fit_source(rules: &TenantRules, own: &BTreeSet<IpAddr>, packet: &m
 
 /// The same for a third tenant's "too big". It keeps only as much of its quote as is known to be true.
 #[inline(never)]
-pub(super) fn adopt_too_big(rules: &TenantRules, delivered: &Delivered, packet: &mut IpPacket<'_>) {
+pub(super) fn adopt_too_big(rules: &TenantRules, seen: &Seen, packet: &mut IpPacket<'_>) {
     if icmp::is_too_big(packet)
         && matches!(rules.check(packet), Err(Denial::ForeignError { .. }))
         && let Some(quote) = icmp::quote(packet).filter(|it| it.source() == packet.destination())
-        && let (to, Some(proven)) = (quote.destination(), delivered.recognise(quote))
+        && let (to, Some(proven)) = (quote.destination(), seen.recognise(quote))
     {
         icmp::blank_quote_after(packet, proven);
         icmp::set_source(packet, to);

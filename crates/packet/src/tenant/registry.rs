@@ -8,10 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use neap_core::Count;
 use parking_lot::{Mutex, RwLock};
 
-use super::ahead::TenantsAhead;
 use super::definition::Tenant;
-use super::delivered::Delivered;
 use super::rules::TenantRules;
+use super::seen::Seen;
 use crate::fragments::Fragments;
 use crate::ip::IpPacket;
 use crate::tally::Tally;
@@ -45,8 +44,7 @@ impl State {
 }
 
 pub struct Tenants {
-    pub ahead: TenantsAhead,
-    pub(crate) delivered: Delivered,
+    pub(crate) seen: Seen,
     /// It is new after each change of the tenants, and zero while there are none.
     edition: AtomicU64,
     state: Mutex<State>,
@@ -58,8 +56,7 @@ pub struct Tenants {
 impl Default for Tenants {
     fn default() -> Self {
         Self {
-            ahead: TenantsAhead::default(),
-            delivered: Delivered::default(),
+            seen: Seen::default(),
             edition: 0.into(),
             state: Mutex::default(),
             former: RwLock::default(),

@@ -51,19 +51,17 @@ impl Traffic {
 
 impl Recorder {
     /// Counts a packet that enters the overlay here. Returns its label, and its stamp if it is to be measured.
-    /// One that `is_doomed` by a relay's tenants is in no stream, as its loss says nothing of its path.
     #[inline]
     pub fn count_departure(
         &mut self,
         now: Time,
         placed: &Placement<'_>,
         packet: &IpPacket<'_>,
-        is_doomed: bool,
     ) -> (PathLabel, Option<Stamp>) {
         let may_expire = packet.ttl() < LEAST_TTL;
-        let path = if may_expire || is_doomed { PathLabel::UNKNOWN } else { placed.path.label() };
+        let path = if may_expire { PathLabel::UNKNOWN } else { placed.path.label() };
         let id = StreamId { path, priority: placed.class.priority() };
-        if may_expire || is_doomed {
+        if may_expire {
             self.traffic.ends.low_ttl_flows.note(now, placed.flow.digest());
         } else if !self.sent.count(now, (placed.dest, id), packet) {
             return (id.path, None);
@@ -86,7 +84,7 @@ impl Recorder {
     pub(crate) fn count_unsent(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>) {
         let (blocks, address) = (&self.traffic.blocks, packet.destination());
         let Some(dest) = view.prefixes.lookup(address).or_else(|| blocks.lost_node(address)) else { return };
-        let Some(tenancy) = self.checker.whose_loss(&self.traffic.tenants, view, packet) else {
+        let Some(tenancy) = self.checker.whose_loss(&self.traffic.tenants, packet) else {
             return self.blocks.forbidden.push(dest);
         };
         let Placement { class, flow, .. } = self.place(now, dest, &Dissection::of(packet), tenancy, None);

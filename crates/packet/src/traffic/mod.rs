@@ -41,7 +41,7 @@ use crate::class::Classifier;
 use crate::fragments::Fragments;
 use crate::ip::{FIN, RST, SYN, Turned};
 use crate::streams::{Counter, Ends};
-use crate::tenant::{Checker, Lookout, Outlook, Tenancy, Tenants};
+use crate::tenant::{Checker, Tenancy, Tenants};
 use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, Sessions, View, icmp};
 
 type FlowKey = (NodeId, FlowId);
@@ -308,7 +308,6 @@ pub struct Recorder {
     traffic: Arc<Traffic>,
     classifier: Classifier,
     checker: Checker,
-    lookout: Lookout,
     flows: Writer<FlowKey, FlowHeaders>,
     senders: Writer<SenderKey>,
     sent: Counter,
@@ -346,7 +345,6 @@ impl Recorder {
         Self {
             classifier: Classifier::new(&traffic.classes),
             checker: Checker::new(&traffic.tenants),
-            lookout: Lookout::default(),
             sent: Counter::new(traffic.ends.sent.clone()),
             arrived: Counter::new(traffic.ends.arrived.clone()),
             blocks: Tally::default(),
@@ -419,41 +417,30 @@ impl Recorder {
         }
     }
 
-    /// Whose the packet is, or `None` if this node's tenants refuse it.
+    /// Whose a packet is that this node relays.
     #[inline(always)]
-    pub(crate) fn check_tenants(&mut self, packet: &IpPacket<'_>) -> Option<Tenancy> {
-        self.checker.check(&self.traffic.tenants, packet)
+    pub(crate) fn relayed_tenancy(&mut self, packet: &IpPacket<'_>) -> Tenancy {
+        self.checker.whose(&self.traffic.tenants, packet)
     }
 
-    /// The same for a packet from the host.
+    /// Whose a packet from the host is, or `None` if this node's tenants refuse it.
     #[inline(always)]
     pub(crate) fn check_entering(&mut self, view: View<'_>, packet: &mut IpPacket<'_>) -> Option<Tenancy> {
         self.checker.check_entering(&self.traffic.tenants, view, packet)
     }
 
-    /// The same for a packet for the host, which entered the overlay at `ingress`.
+    /// The same for a packet for the host.
     #[inline(always)]
-    pub(crate) fn check_leaving(
-        &mut self,
-        view: View<'_>,
-        ingress: NodeId,
-        packet: &IpPacket<'_>,
-    ) -> Option<Tenancy> {
-        self.checker.check_leaving(&self.traffic.tenants, view, ingress, packet)
+    pub(crate) fn check_leaving(&mut self, packet: &IpPacket<'_>) -> Option<Tenancy> {
+        self.checker.check(&self.traffic.tenants, packet)
     }
 
-    /// Notes a packet that ends its way through the overlay here, so that an ICMP error about it may enter.
+    /// Notes a packet that begins or ends its way through the overlay here, so that an ICMP error about it may pass.
     #[inline(always)]
     pub(crate) fn allow_errors(&self, packet: &IpPacket<'_>) {
         if !self.traffic.tenants.is_empty() {
-            self.traffic.tenants.delivered.note(packet.view());
+            self.traffic.tenants.seen.note(packet.view());
         }
-    }
-
-    /// What the tenants of the relays on the vector's path to `dest` make of a packet.
-    #[inline(always)]
-    pub(crate) fn outlook(&mut self, dest: NodeId, packet: &IpPacket<'_>) -> Outlook {
-        self.lookout.outlook(&self.traffic.tenants.ahead, dest, packet)
     }
 
     /// Counts a tenant's packet that has entered the overlay here.

@@ -80,7 +80,7 @@ impl Recorder {
         let (here, there) = ((node, flow), (standby, flow));
         let mut is_of_dark_kind = || {
             stranded.has_kinds(node)
-                && self.checker.whose_loss(tenants, view, packet).is_some_and(|tenancy| {
+                && self.checker.whose_loss(tenants, packet).is_some_and(|tenancy| {
                     let class = self.classifier.classify(classes, &dissection, tenancy);
                     dissection.kinds(class.priority()).any(|it| stranded.kinds.contains(&(node, it)))
                 })

@@ -55,7 +55,7 @@ fn switch_with(tenants: &[Tenant]) -> (Arc<Traffic>, Switch) {
 }
 
 #[test]
-fn the_ingress_a_relay_and_the_egress_each_refuse_by_themselves_and_follow_a_reload() {
+fn the_two_ends_each_refuse_by_themselves_and_follow_a_reload_while_a_relay_refuses_nothing() {
     let apart = [tenant("a", &["10.0.0.2/32"], &[]), tenant("b", &["10.0.0.3/32"], &[])];
     let (traffic, mut switch) = switch_with(&apart);
     let mut fates = || {
@@ -65,13 +65,13 @@ fn the_ingress_a_relay_and_the_egress_each_refuse_by_themselves_and_follow_a_rel
             [3, 2].map(|to| arrive_at(&mut switch, to, &[1], &common::udp4(1, to, 64, 9)));
         ([entering, relayed.0, leaving.0], seen.0.len() + relayed.1.len() + leaving.1.len())
     };
-    assert_eq!(fates(), ([Fate::Forbidden; 3], 0));
-    assert!(traffic.tenants.totals().iter().map(|it| it.refused.packets).eq([2, 1]));
+    assert_eq!(fates(), ([Fate::Forbidden, Fate::Relayed, Fate::Forbidden], 1));
+    assert!(traffic.tenants.totals().iter().map(|it| it.refused.packets).eq([2, 0]));
     traffic.tenants.configure(&[tenant("b", &["10.0.0.0/24"], &[])]);
     assert_eq!(fates(), ([Fate::Originated, Fate::Relayed, Fate::Delivered], 3));
-    assert!(traffic.tenants.totals().iter().map(|it| (it.sent.packets, it.refused.packets)).eq([(1, 1)]));
+    assert!(traffic.tenants.totals().iter().map(|it| (it.sent.packets, it.refused.packets)).eq([(1, 0)]));
     traffic.tenants.configure(&apart);
-    assert_eq!(fates(), ([Fate::Forbidden; 3], 0));
+    assert_eq!(fates(), ([Fate::Forbidden, Fate::Relayed, Fate::Forbidden], 1));
 }
 
 #[test]

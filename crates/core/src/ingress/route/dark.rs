@@ -11,7 +11,7 @@ use crate::ingress::context::Context;
 use crate::ingress::faults::{Fault, Faults, Test};
 use crate::ingress::monitor::DarkPath;
 use crate::ingress::probes::is_same;
-use crate::ingress::steps::{crosses, keeps_tenants_apart, nodes};
+use crate::ingress::steps::{crosses, nodes};
 use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
@@ -151,11 +151,7 @@ impl Route {
             let hole = graph.holes.get(&step.tunnel);
             hole.is_none_or(|&fits| flows.iter().all(|flow| flow.largest <= fits && !flow.elastic))
         };
-        let may_deliver = |way: &Vec<Step>| {
-            let may_leave =
-                |dark| cx.refusals_foreseen.contains(&self.dest) || keeps_tenants_apart(node, dark, way);
-            faults.iter().all(|it| it.mended || !it.lies_on(way) && may_leave(&it.steps))
-        };
+        let may_deliver = |way: &Vec<Step>| faults.iter().all(|it| it.mended || !it.lies_on(way));
         let ordinary = graph.shortest(self.dest, Metric::INFINITE, |step| {
             (!graph.holes.contains_key(&step.tunnel))
                 .then(|| cost(step) + Metric(SUSPECT.0 * suspicions(step)))

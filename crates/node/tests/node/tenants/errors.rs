@@ -19,10 +19,6 @@ const READ_WITHIN: Span = Span::secs(1);
 
 const SERVERS: &str = "announce = ['10.1.7.0/24', 'fd01:0:0:7::/64']";
 
-fn with_gateways(gateways: &[usize]) -> Network {
-    with_settings(gateways.iter().map(|&node| (node, SERVERS)))
-}
-
 fn with_settings<'a>(settings: impl IntoIterator<Item = (usize, &'a str)>) -> Network {
     let mut network = network(3, &[(1, 2), (2, 3)], &[1, 2, 3]);
     network.add_address(1, V6[0]);
@@ -92,102 +88,79 @@ fn arrives(network: &mut Network, router: &str, packet: &[u8]) -> bool {
 }
 
 #[test]
-fn a_router_in_no_tenant_sends_errors_only_about_networks_behind_its_gateway() {
-    for (server, passes) in [(V4[1], true), ("10.1.0.2", false)] {
-        let (mut network, packet) = (with_gateways(&[2]), datagram([V4[0], server], 1, 7));
-        send(&mut network, &packet);
-        assert_eq!(error_from(&mut network, "172.16.0.1", &packet).is_some(), passes);
-    }
-}
-
-#[test]
-fn nor_about_a_flow_that_was_never_sent_even_if_it_poses_as_the_gateway() {
+fn a_stranger_sends_no_error_about_a_flow_that_was_never_sent_even_if_it_poses_as_the_gateway() {
     for (ends, router) in [(V4, "172.16.0.1"), (V6, "fd77::1"), (V6, "fd00:9::2")] {
-        let mut network = with_gateways(&[2]);
+        let mut network = with_settings([(2, SERVERS)]);
         send(&mut network, &datagram(ends, 1, 7));
         let passes = [1, 3].map(|port| error_from(&mut network, router, &datagram(ends, port, 7)).is_some());
         assert_eq!(passes, [true, false], "from {router}");
     }
 }
 
-#[test]
-fn an_error_passes_a_backup_gateway_that_announces_a_wider_network() {
-    let mut network = with_settings([(3, SERVERS), (2, "announce = ['10.1.4.0/22', 'fd01:0:0:4::/62']")]);
-    for (ends, router) in [(V4, "172.16.0.1"), (V6, "fd77::1")] {
-        let packet = datagram(ends, 1, 7);
-        send(&mut network, &packet);
-        assert!(error_from(&mut network, router, &packet).is_some());
+/// Node 3 serves the network. Node 2 is its other gateway, or has a wider network around it.
+const BESIDE_NODE_3: [&str; 3] = [
+    SERVERS,
+    "announce = ['10.1.4.0/22', 'fd01:0:0:4::/62']",
+    "announce = ['10.1.0.0/16', 'fd01::/32', '172.16.0.1/32']",
+];
+
+fn beside_node_3(announce: &str, at_client: &str) -> Network {
+    let mut network = with_settings([(3, SERVERS), (2, announce), (1, at_client)]);
+    if announce == SERVERS {
+        network.drain(2, None);
     }
-    let never_sent = datagram([V4[0], "10.1.5.1"], 1, 7);
-    assert_eq!(error_from(&mut network, "172.16.0.1", &never_sent), None);
-}
-
-const AGGREGATE: &str = "announce = ['10.1.0.0/16', 'fd01::/32']";
-
-#[test]
-fn a_stranger_behind_an_aggregate_sends_no_errors_about_other_sites() {
-    let mut network = with_settings([(3, SERVERS), (2, AGGREGATE)]);
-    let of_node = [V4[0], "10.1.0.3"];
-    for (ends, router) in [(V4, "172.16.0.1"), (of_node, "172.16.0.1"), (V6, "fd77::1"), (V6, "fd00:9::2")] {
-        assert!(!arrives(&mut network, router, &datagram(ends, 1, 7)), "from {router} about {ends:?}");
-    }
-    assert!(!arrives(&mut network, "192.0.0.8", &datagram(V4, 1, 7)));
-    assert!(arrives(&mut network, "10.9.0.2", &datagram(V4, 1, 7)), "the node itself relays such packets");
-}
-
-#[test]
-fn errors_arrive_by_a_wider_network_wherever_answers_would() {
-    let anywhere = "accept_sources = ['10.1.7.0/24', 'fd01:0:0:7::/64']";
-    let mut network = with_settings([(3, SERVERS), (2, AGGREGATE), (1, anywhere)]);
-    for (ends, router) in [(V4, "172.16.0.1"), (V6, "fd77::1")] {
-        assert!(arrives(&mut network, router, &datagram(ends, 1, 7)));
-    }
-}
-
-#[test]
-fn so_do_those_of_a_router_whose_address_is_announced() {
-    let backup = "announce = ['10.1.0.0/16', '172.16.0.1/32']";
-    let mut network = with_settings([(3, SERVERS), (2, backup), (1, "accept_sources = ['10.1.7.0/24']")]);
-    assert!(arrives(&mut network, "172.16.0.1", &datagram(V4, 1, 7)));
-}
-
-#[test]
-#[should_panic(expected = "known issue: an announced stranger passes for a relay")]
-fn a_stranger_behind_an_aggregate_gains_nothing_by_an_announced_address() {
-    let mut network = with_settings([(3, SERVERS), (2, "announce = ['10.1.0.0/16', '172.16.0.1/32']")]);
-    let has_arrived = arrives(&mut network, "172.16.0.1", &datagram(V4, 1, 7));
-    assert!(!has_arrived, "known issue: an announced stranger passes for a relay");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the receiver does not know a refused aggregate")]
-fn nor_by_the_receivers_refusal_of_the_aggregate() {
-    let mut network = with_settings([(3, SERVERS), (2, AGGREGATE), (1, "protect = ['10.1.99.0/24']")]);
-    let has_arrived = arrives(&mut network, "172.16.0.1", &datagram(V4, 1, 7));
-    assert!(!has_arrived, "known issue: the receiver does not know a refused aggregate");
-}
-
-#[test]
-fn an_error_passes_if_its_packet_came_by_the_other_gateway() {
-    let (mut network, packet) = (with_gateways(&[2, 3]), datagram(V4, 1, 7));
-    network.drain(2, None);
     network.until("node 3 serves the network", |it| it.server_of(1, V4[1]) == 3);
-    send(&mut network, &packet);
-    assert!(error_from(&mut network, "172.16.0.1", &packet).is_some());
+    network
 }
 
-/// Node 2 sees the same as in the test above.
 #[test]
-#[should_panic(expected = "known issue: an error about a packet that was never sent")]
-fn none_passes_about_a_packet_that_neither_gateway_has_had() {
-    let error = error_from(&mut with_gateways(&[2, 3]), "172.16.0.1", &datagram(V4, 1, 7));
-    assert!(error.is_none(), "known issue: an error about a packet that was never sent");
+fn nor_does_it_gain_anything_by_what_its_gateway_announces_or_the_receiver_accepts() {
+    for announce in BESIDE_NODE_3 {
+        for at_client in
+            ["", "protect = ['10.1.99.0/24']", "accept_sources = ['10.1.7.0/24', 'fd01:0:0:7::/64']"]
+        {
+            let mut network = beside_node_3(announce, at_client);
+            let of_node = [V4[0], "10.1.0.3"];
+            let routers = ["172.16.0.1", "192.0.0.8", "10.9.0.2"].map(|it| (V4, it));
+            for (ends, router) in
+                routers.into_iter().chain([(of_node, "172.16.0.1"), (V6, "fd77::1"), (V6, "fd00:9::2")])
+            {
+                let never_sent = datagram(ends, 1, 7);
+                assert!(!arrives(&mut network, router, &never_sent), "from {router}, beside {announce}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_error_passes_another_gateway_once_that_has_carried_an_answer_of_the_flow() {
+    for announce in BESIDE_NODE_3 {
+        let mut network = beside_node_3(announce, "accept_sources = ['10.1.7.0/24', 'fd01:0:0:7::/64']");
+        for (ends @ [client, server], router) in [(V4, "172.16.0.1"), (V6, "fd77::1")] {
+            let packet = datagram(ends, 2, 7);
+            send(&mut network, &packet);
+            assert!(!arrives(&mut network, router, &packet), "from {router}, beside {announce}");
+            network[2].io.send_from_host(datagram([server, client], 2, 7));
+            network.run_for(READ_WITHIN);
+            assert!(arrives(&mut network, router, &packet), "from {router}, beside {announce}");
+        }
+    }
+}
+
+#[test]
+fn the_receiver_refuses_a_made_up_error_by_itself() {
+    let mut network = network(2, &[(1, 2)], &[1]);
+    network.configure(2, SERVERS);
+    network.start_all();
+    network.run_for(Span::secs(5));
+    send(&mut network, &datagram(V4, 1, 7));
+    assert_eq!([1, 3].map(|port| arrives(&mut network, "172.16.0.1", &datagram(V4, port, 7))), [true, false]);
 }
 
 #[test]
 fn a_router_in_a_third_tenant_tells_the_mtu_only_for_a_packet_that_it_has_seen_and_tells_no_more() {
     for (ends, router, header) in [(V4, "10.2.0.254", 20), (V6, "fd02::254", 40)] {
-        let (mut network, packet) = (with_gateways(&[2]), datagram(ends, 1, 7));
+        let (mut network, packet) = (with_settings([(2, SERVERS)]), datagram(ends, 1, 7));
         send(&mut network, &packet);
         for guess in [datagram(ends, 1, 8), datagram(ends, 3, 7)] {
             assert_eq!(error_from(&mut network, router, &guess), None);

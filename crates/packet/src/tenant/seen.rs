@@ -1,4 +1,7 @@
-//! Remembers the tenants' flows that have lately left the overlay here, since only those can draw a true ICMP error.
+//! Remembers the tenants' flows that have lately entered or left the overlay here.
+//!
+//! Any router on a flow's way may send an ICMP error about it, from an address that could not reach the tenant otherwise.
+//! Such an error passes only a node that has seen the flow, so a stranger cannot reach a tenant by making one up.
 
 use std::hash::BuildHasher;
 use std::sync::OnceLock;
@@ -7,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::quality::RandomState;
 
-use crate::ip::{IpView, TCP};
+use crate::ip::{IpView, TCP, Turned};
 
 const SETS: usize = 1 << 15;
 /// A flow stays until so many newer ones have come to its set, however busy the others there are.
@@ -18,7 +21,7 @@ const ALWAYS_FITS: usize = 576;
 /// Each place has a flow's fingerprint in its upper half, and that of the flow's last large packet in the lower.
 /// The places take 1 MiB from the first packet on.
 #[derive(Default)]
-pub(crate) struct Delivered {
+pub(crate) struct Seen {
     /// It is secret, so that nobody can work out a flow of his own that passes for another's.
     hasher: RandomState,
     sets: OnceLock<Box<[[AtomicU64; WAYS]]>>,
@@ -32,7 +35,7 @@ fn distinctive(packet: IpView<'_>) -> Option<(usize, &[u8])> {
     Some((length - transport.bytes.len() + part.end, transport.bytes.get(part)?))
 }
 
-impl Delivered {
+impl Seen {
     /// The set of the packet's flow, and its fingerprint.
     #[inline]
     fn locate(&self, packet: IpView<'_>) -> (&[AtomicU64; WAYS], u64) {
@@ -60,9 +63,13 @@ impl Delivered {
         flow << 32 | self.hasher.hash_one(distinctive(packet)) >> 32
     }
 
+    /// Either direction of the flow counts, since a network with two gateways may receive by one and send by the other.
     pub fn has_flow_of(&self, quote: IpView<'_>) -> bool {
-        let (set, flow) = self.locate(quote);
-        set.iter().any(|it| it.load(Relaxed) >> 32 == flow)
+        let has = |packet: IpView<'_>| {
+            let (set, flow) = self.locate(packet);
+            set.iter().any(|it| it.load(Relaxed) >> 32 == flow)
+        };
+        has(quote) || quote.turn(&mut Turned::default()).is_some_and(|answer| has(answer.view()))
     }
 
     /// If this is the start of its flow's last large packet, says how many of its bytes have shown that.
