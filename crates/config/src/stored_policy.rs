@@ -13,7 +13,7 @@ impl Config {
     }
 
     /// The stored policy, if there is one and this file follows none.
-    pub fn dropped_policy(&self) -> Option<PathBuf> {
+    fn dropped_policy(&self) -> Option<PathBuf> {
         self.policy_path().filter(|path| !self.follows_policy() && path.is_file())
     }
 

@@ -1,11 +1,12 @@
 //! Inventories that ask for a policy, and the files that come of them.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use neap_config::fleet::{self, Plan, Written};
-use neap_config::keys::{PrivateKey, keygen};
+use neap_config::keys::{PrivateKey, PublicKey, keygen};
 use neap_config::policy::{Format, Policy};
 use neap_config::{Config, Settings};
 
@@ -250,4 +251,62 @@ fn a_policy_takes_a_class_for_vxlans_port_before_or_after_one_for_all_udp() {
     let vxlan = "[[class]]\nname = 'vxlan'\nmatch = { protocol = 'udp', ports = 4789 }\n";
     Desk::new().write(&(chain(1) + vxlan + udp)).unwrap();
     assert_eq!(Desk::new().policy(&(chain(1) + udp + vxlan)).classes.len(), 2);
+}
+
+fn key(seed: u8) -> PublicKey {
+    PrivateKey::new([seed; 32]).public
+}
+
+/// A hub, and a node with these lines and this key.
+fn pair(lines: &str, seed: u8) -> String {
+    format!(
+        "config.state_dir = 's'\n[policy]\nkey = 'a'\n[[node]]\nname = 'hub'\npublic_key = '{}'\nendpoint = '192.0.2.1'\n\
+         [[node]]\n{lines}\npublic_key = '{}'\n",
+        key(1),
+        key(seed)
+    )
+}
+
+#[test]
+fn a_revocation_takes_the_keys_that_the_node_had_under_any_id_or_name() {
+    let desk = Desk::new();
+    for (lines, seed) in
+        [("name = 'x'", 2), ("name = 'x'", 3), ("name = 'x'\nid = 7", 4), ("name = 'y'\nid = 8", 4)]
+    {
+        desk.policy(&pair(lines, seed));
+    }
+    let stolen = BTreeSet::from([2, 3, 4, 5].map(key));
+    assert_eq!(desk.policy(&pair("name = 'y'\nrevoked = true", 5)).revoked_keys, stolen);
+    // They outlast its entry in the inventory, and either of the files that tell of them.
+    for lost in ["fleet.toml.ids", "out/fleet.policy"] {
+        fs::remove_file(desk.path(lost)).unwrap();
+        assert_eq!(desk.policy(&pair("name = 'z'", 6)).revoked_keys, stolen);
+    }
+}
+
+#[test]
+fn only_the_node_that_had_a_revoked_key_gets_it_back() {
+    for lost in [None, Some("fleet.toml.ids"), Some("out/fleet.policy")] {
+        let desk = Desk::new();
+        desk.policy(&pair("name = 'x'", 2));
+        desk.policy(&pair("name = 'x'\nrevoked = true", 3));
+        lost.iter().for_each(|file| fs::remove_file(desk.path(file)).unwrap());
+        for (lines, seed) in [("name = 'x'\nid = 9", 3), ("name = 'x'\nid = 9", 2), ("name = 'y'", 3)] {
+            let error = desk.write(&pair(lines, seed)).err().unwrap();
+            assert!(error.contains("has a key that has been revoked"), "{error}");
+        }
+        assert_eq!(desk.policy(&pair("name = 'x'", 3)).revoked_keys, [key(2)].into());
+    }
+}
+
+#[test]
+fn a_policy_that_is_taken_up_again_outranks_every_file_of_the_one_that_was_dropped() {
+    let desk = Desk::new();
+    let dropped = desk.policy(&chain(2).replace("[policy]", "[policy]\nversion = 5000"));
+    fs::remove_dir_all(desk.path("out")).unwrap();
+    desk.write(&chain(2).replace("[policy]\nkey = 'a'\n", "")).unwrap();
+    let policy = desk.policy(&chain(3));
+    assert_eq!(desk.policy(&chain(4)).version, policy.version + 1);
+    let refusal = Settings::new(desk.config("n1"), Some(policy)).with_policy(dropped).err().unwrap();
+    assert!(refusal.contains("is older"), "{refusal}");
 }

@@ -41,14 +41,14 @@ fn is_stored(name: &str) -> bool {
     name.strip_prefix("policy-").is_some_and(|id| id.parse::<u16>().is_ok())
 }
 
-/// Renames a policy whose place the node's file has taken, so that later files are no longer compared with it.
-/// Every other that a start would adopt goes first, as it could outrank a policy that the fleet takes up later.
+/// Renames every policy that a later start could adopt, if the node follows none. It could outrank one that the fleet takes
+/// up later. The node's own goes last, since the node's file is compared with that for as long as it is there.
 pub fn set_aside_if_dropped(config: &Config) {
-    let Some((own, dir)) = config.dropped_policy().zip(config.state_dir.as_ref()) else { return };
-    tracing::info!("no longer following a policy, as the configuration has no policy_keys");
+    let Some(dir) = config.state_dir.as_ref().filter(|_| !config.follows_policy()) else { return };
     let mut files = disk::newest_first(dir, |name| is_stored(name) || name == fleet::POLICY_FILE);
-    files.sort_by_key(|it| *it == own);
+    files.sort_by_key(|it| Some(it) == config.policy_path().as_ref());
     for path in files {
+        tracing::info!("setting {} aside, as the configuration has no policy_keys", path.display());
         if let Err(error) = fs::rename(&path, path.with_added_extension("dropped")) {
             tracing::warn!("cannot set {} aside: {error}", path.display());
         }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use neap_core::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::signing::RawPolicy;
+use super::tables::RawPolicy;
 use crate::keys::PublicKey;
 use crate::peer::{PeerConfig, PeerKind};
 use crate::policy::Policy;
@@ -66,6 +66,27 @@ pub fn recover(
             };
             far.into_iter().for_each(|far| known.entry(far).or_default().add(neighbour, peer));
         }
+    }
+}
+
+/// Has a node that got a new id take its keys along. `nodes` has the id of each node in the inventory, with the ids that its
+/// name has had. An id that has left the inventory was also a node's if they share a key. What has been revoked
+/// is no longer any node's.
+pub fn follow_renumbering(
+    known: &mut BTreeMap<u16, Doors>,
+    nodes: Vec<(u16, Vec<u16>)>,
+    revoked_ids: &[u16],
+    revoked_keys: &BTreeSet<String>,
+) {
+    let mut vacant = known.clone();
+    nodes.iter().map(|it| &it.0).chain(revoked_ids).for_each(|id| _ = vacant.remove(id));
+    vacant.values_mut().for_each(|it| it.keys.retain(|key| !revoked_keys.contains(key)));
+    let by_key: BTreeMap<_, _> =
+        vacant.iter().flat_map(|(&id, it)| it.keys.iter().map(move |key| (key, id))).collect();
+    for (id, mut formers) in nodes {
+        let keys = &mut known.entry(id).or_default().keys;
+        formers.extend(keys.iter().filter_map(|key| by_key.get(key)));
+        keys.extend(formers.iter().filter_map(|it| vacant.get(it)).flat_map(|it| &it.keys).cloned());
     }
 }
 

@@ -8,11 +8,18 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::doors::Doors;
-use super::signing::PastSigner;
-use crate::policy::{Format, Policy};
+use crate::policy::{Format, Policy, Signer};
 use crate::source::{Error, Source, read};
 
 const FORMAT: u32 = 1;
+
+/// One of the keys that have signed for the fleet. The ids file and the policy both keep them, so that a former key's file can be destroyed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PastSigner {
+    pub key: Signer,
+    /// The signature on this key of the one before it, unless that one was lost.
+    pub endorsement: Option<String>,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ids {
@@ -30,6 +37,12 @@ pub struct Ids {
     /// The keys that have signed the fleet's policies, the oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signers: Vec<PastSigner>,
+    /// The fleet has done without a policy since one was last signed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub policy_dropped: bool,
+    /// The keys that no other node may ever have.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked_keys: BTreeSet<String>,
     /// By id, what a revocation of that node must close. Only a fleet with a policy has these.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub doors: BTreeMap<u16, Doors>,
@@ -47,6 +60,8 @@ impl Default for Ids {
             strays: BTreeSet::new(),
             policy_format: None,
             signers: Vec::new(),
+            policy_dropped: false,
+            revoked_keys: BTreeSet::new(),
             doors: BTreeMap::new(),
             seen: BTreeMap::new(),
         }
@@ -67,8 +82,9 @@ impl Ids {
         }
     }
 
-    /// Takes the ids in the fleet's last policy, which may have outlived this file or its latest version.
+    /// Takes the ids and the revoked keys in the fleet's last policy, which may have outlived this file or its latest version.
     pub fn recall(&mut self, policy: &Policy) {
+        self.revoked_keys.extend(policy.revoked_keys.iter().map(ToString::to_string));
         let members = policy.nodes.iter().map(|(id, it)| (id, &it.name));
         members.clone().for_each(|(id, name)| _ = self.seen.entry(name.clone()).or_insert(id.0));
         for (id, name) in members.chain(&policy.revoked_ids).filter(|it| !it.1.is_empty()) {
@@ -95,12 +111,12 @@ impl Ids {
         !self.ids.is_empty() && !self.ids.contains_key(name)
     }
 
+    pub fn former_ids(&self, name: &str) -> impl Iterator<Item = u16> {
+        self.former.get(name).into_iter().flatten().map(|id| id.get())
+    }
+
     pub fn has_given(&self, name: &str, id: u16) -> bool {
-        self.ids
-            .get(name)
-            .into_iter()
-            .chain(self.former.get(name).into_iter().flatten())
-            .any(|it| it.get() == id)
+        self.ids.get(name).is_some_and(|it| it.get() == id) || self.former_ids(name).any(|it| it == id)
     }
 
     /// Gives each node the id that it asks for, or else the one that it had, or else the lowest never used.

@@ -14,8 +14,8 @@ use super::ids::Ids;
 use super::members::{Member, oddities};
 use super::reach::{self, Joined};
 use super::roster::Entry;
-use super::signing::{RawPolicy, Signing};
-use super::tables::Inventory;
+use super::signing::Signing;
+use super::tables::{Inventory, RawPolicy};
 use crate::classes::RawClass;
 use crate::config::Config;
 use crate::peer::PeerConfig;
@@ -62,11 +62,15 @@ impl Source<'_> {
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
         let mut members = self.members(&inventory, ids)?;
         self.connect(&inventory, &mut members)?;
+        let mut revoked_keys = BTreeSet::new();
         if let Some(raw) = &inventory.policy {
+            self.check_takes_no_revoked_key(&members, ids, last)?;
             inventory
-                .record_doors(raw, &members, last, &files(), &mut ids.doors)
+                .record_doors(raw, &members, last, &files(), ids)
                 .map_err(|problem| self.error(None, problem))?;
+            revoked_keys = self.revoked_keys(raw, &members, ids)?;
         }
+        ids.policy_dropped = signing.is_none() && !ids.signers.is_empty();
         let revoked_interfaces = self.disconnect_revoked(&inventory, &mut members)?;
         warnings.extend(oddities(&members));
         let numbering: Vec<_> = networks.iter().map(|&network| Network::new(network, &members)).collect();
@@ -118,12 +122,11 @@ impl Source<'_> {
         if let Some((raw, signing)) = inventory.policy.as_ref().zip(signing) {
             let entries = members.iter().zip(&claims).zip(revoked_interfaces);
             let entries = entries.map(|((Member { node, .. }, (config, _)), revoked_interfaces)| {
-                let keys = node.keys().collect();
                 let addresses = &config.addresses[networks.len()..];
-                Entry { config, addresses, keys, is_revoked: node.revoked, revoked_interfaces }
+                Entry { config, addresses, is_revoked: node.revoked, revoked_interfaces }
             });
-            let mut body =
-                self.roster(raw, entries, last, &ids.doors)?.to_string() + &std::mem::take(&mut table);
+            let mut body = self.roster(raw, entries, last, &ids.doors, revoked_keys)?.to_string()
+                + &std::mem::take(&mut table);
             write_tables(&mut body, "class", &inventory.class)
                 .and_then(|()| write_tables(&mut body, "tenant", &inventory.tenant))
                 .map_err(|problem| self.error(None, format!("it {problem}")))?;
@@ -169,7 +172,7 @@ impl Source<'_> {
 }
 
 impl Inventory {
-    /// Adds to the `known` doors those of the inventory, and those in the `files` of the run that wrote the `last` policy.
+    /// Adds to the doors in the `ids` those of the inventory, and those in the `files` of the run that wrote the `last` policy.
     /// Fails if a node is newly revoked whose doors may have been lost with those files.
     fn record_doors(
         &self,
@@ -177,8 +180,10 @@ impl Inventory {
         members: &[Member<'_>],
         last: Option<&Policy>,
         files: &BTreeMap<u16, Vec<PeerConfig>>,
-        known: &mut BTreeMap<u16, doors::Doors>,
+        ids: &mut Ids,
     ) -> Result<(), String> {
+        let formers = Vec::from_iter(members.iter().map(|it| (it.id, ids.former_ids(it.name).collect())));
+        let known = &mut ids.doors;
         let former = Vec::from_iter(last.iter().flat_map(|it| &it.nodes).map(|(id, it)| (id.0, it)));
         let usual = |id, name| interface_to(self.usual_interface(), id, name);
         let listed = raw.revoked_ids.iter().filter_map(|it| u16::try_from(*it.get_ref()).ok());
@@ -202,6 +207,7 @@ impl Inventory {
             members.iter().map(|it| (it.id, it.name)).chain(former.iter().map(|(id, it)| (*id, &*it.name)));
         let named = nodes.flat_map(|(id, name)| [(name.to_owned(), id), (usual(id, name), id)]);
         doors::recover(known, files, &named.collect());
+        doors::follow_renumbering(known, formers, &revoked, &ids.revoked_keys);
         doors::check_known(&revoked, raw, last, files, known, &recorded)
     }
 }

@@ -9,6 +9,7 @@ mod ids;
 mod inventory;
 mod members;
 mod reach;
+mod revoked_keys;
 mod roster;
 mod signing;
 mod tables;

@@ -9,7 +9,8 @@ use neap_core::NodeId;
 use toml::Value;
 
 use super::doors::{Doors, UNKNOWN};
-use super::signing::RawPolicy;
+use super::revoked_keys::belongs_to;
+use super::tables::RawPolicy;
 use crate::config::Config;
 use crate::keys::PublicKey;
 use crate::policy::Policy;
@@ -21,7 +22,6 @@ pub struct Entry<'a> {
     pub config: &'a Config,
     /// Those of its addresses that do not follow from its id.
     pub addresses: &'a [IpNet],
-    pub keys: Vec<PublicKey>,
     pub is_revoked: bool,
     /// Its tunnels to revoked nodes, as far as those are interfaces.
     pub revoked_interfaces: BTreeSet<String>,
@@ -41,41 +41,16 @@ impl Source<'_> {
         entries: impl Iterator<Item = Entry<'a>>,
         last: Option<&Policy>,
         doors: &BTreeMap<u16, Doors>,
+        revoked_keys: BTreeSet<PublicKey>,
     ) -> Result<Roster<'a>, Error> {
         let (revoked, mut nodes): (BTreeMap<_, _>, BTreeMap<_, _>) =
             entries.map(|it| (it.config.id.0, it)).partition(|(_, it)| it.is_revoked);
-        let owners: BTreeMap<_, _> =
-            nodes.values().flat_map(|node| node.keys.iter().map(move |&key| (key, node))).collect();
-        let unused = |owner: Option<&Entry<'_>>| match owner {
-            Some(node) => Err(format!(
-                "belongs to {}; give that node another, or `revoked = true`",
-                Plain(&node.config.name)
-            )),
-            None => Ok(()),
-        };
-        let keys_of =
-            |id| doors.get(&id).into_iter().flat_map(|it| &it.keys).filter_map(|it| PublicKey::parse(it));
-        let (mut revoked_ids, mut revoked_keys) = (BTreeMap::new(), BTreeSet::new());
-        let mut revoked_prefixes = BTreeMap::new();
+        let (mut revoked_ids, mut revoked_prefixes) = (BTreeMap::new(), BTreeMap::new());
         for id in &raw.revoked_ids {
             self.check("policy.revoked_ids", id, |id| {
                 let id = within(1..=u16::MAX)(id)?;
                 revoked_ids.insert(id, last.and_then(|it| last_name(it, NodeId(id))).unwrap_or_default());
-                unused(nodes.get(&id))?;
-                keys_of(id).find_map(|key| owners.get(&key)).map_or(Ok(()), |node| {
-                    Err(format!(
-                        "had the key that {} has, so a thief could return as that node; give it a new key, or \
-                         take the key out of the ids file if it was listed by mistake",
-                        Plain(&node.config.name)
-                    ))
-                })
-            })?;
-        }
-        for key in &raw.revoked_keys {
-            self.check("policy.revoked_keys", key, |key| {
-                let key = PublicKey::parse(key).ok_or("is no node's public key")?;
-                revoked_keys.insert(key);
-                unused(owners.get(&key).copied())
+                nodes.get(&id).map_or(Ok(()), |node| Err(belongs_to(&node.config.name)))
             })?;
         }
         for Entry { config, revoked_interfaces, .. } in nodes.values() {
@@ -94,7 +69,6 @@ impl Source<'_> {
         for (id, node) in revoked {
             revoked_ids.insert(id, node.config.name.clone());
             revoked_prefixes.insert(id, node.config.record().prefixes);
-            revoked_keys.extend(node.keys);
         }
         for &id in revoked_ids.keys() {
             let mut prefixes: Vec<_> = revoked_prefixes.remove(&id).unwrap_or_default();
@@ -103,7 +77,6 @@ impl Source<'_> {
                 last.iter().flat_map(|it| it.prefixes_of(NodeId(id))).filter(|&it| listed.insert(it)),
             );
             revoked_prefixes.extend((!prefixes.is_empty()).then_some((id, prefixes)));
-            revoked_keys.extend(keys_of(id).filter(|key| !owners.contains_key(key)));
         }
         let is_new = |id: &&u16| last.is_none_or(|it| !it.revoked_ids.contains_key(&NodeId(**id)));
         let unknown = revoked_ids.keys().find(is_new).map(|_| &UNKNOWN);

@@ -1,42 +1,11 @@
-//! The inventory's `[policy]` table, and the keys that it names.
+//! The keys that the inventory's `[policy]` table names, and the signing of a policy.
 
-use serde::{Deserialize, Serialize};
-use toml::Spanned;
+use std::time::UNIX_EPOCH;
 
-use super::ids::Ids;
+use super::ids::{Ids, PastSigner};
+use super::tables::RawPolicy;
 use crate::policy::{Endorsement, Format, Policy, Signer, SigningKey, seal};
 use crate::source::{Error, Source, Text};
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "a [policy] table")]
-pub struct RawPolicy {
-    key: Text,
-    former_key: Option<Text>,
-    lost_key: Option<Signer>,
-    #[serde(default)]
-    spare_keys: Vec<Signer>,
-    version: Option<Spanned<i64>>,
-    format: Option<Format>,
-    #[serde(default)]
-    pub revoked_ids: Vec<Spanned<i64>>,
-    #[serde(default)]
-    pub revoked_keys: Vec<Text>,
-}
-
-impl RawPolicy {
-    /// Whether its `version` says that the fleet has had a policy before.
-    pub fn follows_another(&self) -> bool {
-        self.version.as_ref().is_some_and(|it| *it.get_ref() > 1)
-    }
-}
-
-/// One of the keys that have signed for the fleet. The ids file and the policy both keep them, so that a former key's file can be destroyed.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct PastSigner {
-    key: Signer,
-    /// The signature on this key of the one before it, unless that one was lost.
-    endorsement: Option<String>,
-}
 
 /// All that it takes to sign the fleet's policies.
 pub struct Signing {
@@ -125,6 +94,11 @@ impl Source<'_> {
                 _ => Err("is out of range; use a number from 1, of up to 14 digits".into()),
             })
         })?;
+        // Files of a dropped policy may lie on any disk, and must not outrank this one. Nothing tells how high their
+        // versions went, but none has outrun the clock.
+        let follows_a_drop = std::mem::take(&mut ids.policy_dropped) && policy.is_none();
+        let clock = UNIX_EPOCH.elapsed().ok().filter(|_| follows_a_drop);
+        let least_version = least_version.max(clock.map_or(0, |it| it.as_secs()));
         let spare = raw.spare_keys.iter().copied().filter(|&spare| history.iter().all(|it| it.key != spare));
         let trusted = std::iter::once(key.signer()).chain(spare).collect();
         Ok(Signing { format, key, history: history.clone(), trusted, least_version })

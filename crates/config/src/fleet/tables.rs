@@ -3,8 +3,8 @@
 use serde::Deserialize;
 use toml::{Spanned, Table, Value};
 
-use super::signing::RawPolicy;
 use crate::keys::PublicKey;
+use crate::policy::{Format, Signer};
 use crate::source::Text;
 
 #[derive(Deserialize)]
@@ -80,4 +80,27 @@ pub struct Tunnel {
     pub a_bind: Option<Text>,
     pub b_bind: Option<Text>,
     pub bandwidth: Option<Spanned<Value>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [policy] table")]
+pub struct RawPolicy {
+    pub key: Text,
+    pub former_key: Option<Text>,
+    pub lost_key: Option<Signer>,
+    #[serde(default)]
+    pub spare_keys: Vec<Signer>,
+    pub version: Option<Spanned<i64>>,
+    pub format: Option<Format>,
+    #[serde(default)]
+    pub revoked_ids: Vec<Spanned<i64>>,
+    #[serde(default)]
+    pub revoked_keys: Vec<Text>,
+}
+
+impl RawPolicy {
+    /// Whether its `version` says that the fleet has had a policy before.
+    pub fn follows_another(&self) -> bool {
+        self.version.as_ref().is_some_and(|it| *it.get_ref() > 1)
+    }
 }

@@ -242,9 +242,8 @@ fn no_file_of_a_dropped_policy_comes_back_when_another_is_taken_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a leftover policy passes for a provided one")]
 fn nor_does_one_if_the_nodes_own_was_gone_before_the_drop() {
-    assert_eq!(version_after_a_drop(true), 0, "known issue: a leftover policy passes for a provided one");
+    assert_eq!(version_after_a_drop(true), 0);
 }
 
 /// Two neighbours with a policy, whose tunnel is VXLAN between 172.16.1.1 and 172.16.2.1 by their default routes.

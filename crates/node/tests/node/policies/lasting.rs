@@ -418,11 +418,10 @@ fn one_that_keeps_its_name_needs_no_id_whichever_file_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: only revoked_ids is checked for a kept key")]
 fn a_rebuilt_node_must_not_keep_its_key_beside_a_revoked_entry_either() {
     let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
     fleet.inventory = fleet.inventory.replace("id = 3", "id = 9");
     fleet.inventory += "[[node]]\nname = 'stolen'\nid = 3\nrevoked = true\n";
-    let error = fleet.plan().err().expect("known issue: only revoked_ids is checked for a kept key");
+    let error = fleet.plan().err().expect("the stolen key stays valid");
     assert!(error.contains("had the key that node3 has"), "{error}");
 }
