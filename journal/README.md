@@ -104,7 +104,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Keeping the host's own traffic and the overlay's apart](host-safety.md)
 - [Leaks at a gateway, a device that persists, and whose a prefix is](leaks.md)
 - [Which sources a node speaks for](sources.md), and many announcers of one prefix
-- [Keeping anycast connections with their node](anycast-connections.md)
+- [Keeping anycast connections with their node](anycast-connections.md), and [asking who has one](anycast-asks.md)
 - [Exit nodes, refused prefixes, and a gateway beside a full table](exit-nodes.md)
 - [A restart that loses nothing](restarts.md)
 - [A fleet of two releases](mixed-fleet.md)

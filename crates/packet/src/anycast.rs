@@ -32,10 +32,9 @@ pub(crate) struct Anycast {
     pub first: NodeId,
     /// The node of the connections that were idle then. It is the same, unless this node had only just started.
     pub former: NodeId,
-    /// That node is drained, so it would be chosen no longer, but keeps what it has.
-    pub is_former_drained: bool,
-    /// Until this time they may be from before this run, and so unknown to it.
-    pub inherits_until: Time,
+    /// This node had been running for a while when the address got its second node. If it serves the address, it may so
+    /// have idle connections of which it has no note.
+    pub had_one_node: bool,
     /// This node has restarted, and awaits the address's nodes until this time.
     pub restarted_until: Time,
     /// Until then any flow may be an old one, as the last run did not list them all.
@@ -47,15 +46,14 @@ pub(crate) struct Anycast {
 }
 
 impl Anycast {
-    pub fn new(now: Time, former: NodeId) -> Self {
+    pub fn new(now: Time, former: NodeId, had_one_node: bool) -> Self {
         let keepers = [(former, now + GRACE)].into_iter().collect();
         Self {
             chosen: former,
             since: now,
             first: former,
             former,
-            is_former_drained: false,
-            inherits_until: Time(0),
+            had_one_node,
             restarted_until: Time(0),
             lacks_flows: false,
             is_undecided: false,
@@ -65,12 +63,7 @@ impl Anycast {
 
     /// After a restart, the nodes that had connections are awaited as if they had just been lost.
     pub fn restored(now: Time, chosen: NodeId, former: NodeId, others: impl Iterator<Item = NodeId>) -> Self {
-        let mut anycast = Self {
-            former,
-            inherits_until: Time::NEVER,
-            restarted_until: now + GRACE,
-            ..Self::new(now, chosen)
-        };
+        let mut anycast = Self { former, restarted_until: now + GRACE, ..Self::new(now, chosen, false) };
         anycast.keepers.extend(others.chain([former]).map(|node| (node, now + GRACE)));
         anycast.sort_keepers();
         anycast
@@ -81,7 +74,7 @@ impl Anycast {
     pub fn choose(&mut self, node: NodeId, is_starting: bool) {
         self.chosen = node;
         if is_starting && self.restarted_until == Time(0) {
-            (self.former, self.inherits_until) = (node, Time::NEVER);
+            self.former = node;
         }
     }
 

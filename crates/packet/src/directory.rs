@@ -31,7 +31,7 @@ use self::entry::{Entry, Role, SETTLING};
 pub use self::guards::{Guards, Holding, Owner};
 pub use self::remembered::{AWAIT, Recollection};
 use self::remembered::{NEIGHBOURS_ANSWER, Recall};
-use crate::anycast::{Anycast, REMEMBER_OPEN, Standing};
+use crate::anycast::{Anycast, Standing};
 use crate::prefix_table::{PrefixTable, Service, Slot};
 use crate::{Filter, Refusal, is_default, longest_default};
 
@@ -567,15 +567,16 @@ impl Directory {
         };
         let is_starting = now - self.first_heard < SETTLING;
         let former = former.map(|node| entry.former.filter(|_| is_starting).unwrap_or(node));
-        let new = || former.filter(|_| self.is_shared(address.into())).map(|node| Anycast::new(now, node));
+        let had_one_node = !is_starting;
+        let new = || {
+            former
+                .filter(|_| self.is_shared(address.into()))
+                .map(|node| Anycast::new(now, node, had_one_node))
+        };
         let Some(mut anycast) = known.or_else(new) else { return false };
-        if entry.former.is_some() {
-            anycast.inherits_until = self.first_heard + REMEMBER_OPEN;
-        }
         if let Some(node) = entry.chosen {
             anycast.choose(node, is_starting && entry.former.is_none());
         }
-        anycast.is_former_drained = self.drained.contains(&anycast.former);
         // A hole is soon mended, and several drains add up to as much. Neither is worth a connection.
         let least = entry.eligible().map(&metric).min().unwrap_or(Metric::INFINITE);
         anycast.review(now, entry.eligible(), |node| match entry.may_serve(node) {

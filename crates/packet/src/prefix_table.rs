@@ -203,6 +203,10 @@ impl PrefixTable {
         is_change
     }
 
+    pub(crate) fn me(&self) -> Option<NodeId> {
+        self.me
+    }
+
     pub(crate) fn anycast(&self, address: IpAddr) -> Option<&Anycast> {
         self.anycast.get(&address)
     }

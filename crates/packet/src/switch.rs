@@ -3,6 +3,7 @@
 //! Relays lower the TTL. The ingress and the egress leave that to their kernels, which do it if they forward,
 //! so every node on a path counts as exactly one hop.
 
+mod anycast;
 mod protect;
 
 use std::sync::Arc;
@@ -132,6 +133,7 @@ impl Switch {
         mss::clamp(&mut inner, view.tcp_mtu);
         let dest = match self.destination(now, view, &inner) {
             Ok(dest) => dest,
+            Err(Fate::NoRoute) if self.recorder.holds(&inner) => return Fate::Ignored,
             Err(fate) => return fate,
         };
         if !tenancy.is_none() {
@@ -217,6 +219,9 @@ impl Switch {
     pub fn destination(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>) -> Result<NodeId, Fate> {
         let server = self.border.enter(view, packet)?;
         self.recorder.note_anycast(now, server.is_from_anycast, packet);
+        if server.is_from_anycast {
+            self.recorder.note_end(view.table.me(), packet);
+        }
         let server = self.recorder.node_or_standby(now, view, server, packet);
         Ok(match server {
             // What this node serves itself must not start a new trail to another.
@@ -225,7 +230,9 @@ impl Switch {
                 if anycast.is_some_and(|it| it.is_undecided && !self.recorder.is_running(now, it, packet)) {
                     return Err(Fate::NoRoute);
                 }
-                anycast.map_or(node, |anycast| self.recorder.anycast_node(now, anycast, node, packet))
+                let found =
+                    anycast.map_or(Some(node), |it| self.recorder.anycast_node(now, it, node, packet));
+                found.ok_or(Fate::NoRoute)?
             }
             server => server.node,
         })
@@ -264,7 +271,7 @@ impl Switch {
     ) -> Fate {
         let Ok(inner) = IpPacket::parse(packet.inner) else { return Fate::Malformed };
         let ingress = packet.trail.nodes().next().unwrap_or(view.table.me());
-        let Some((header, mut inner)) = self.unwrap(ingress, packet.header, inner) else {
+        let Some((header, mut inner)) = self.unwrap(now, view, ingress, packet.header, inner, output) else {
             return Fate::Ignored;
         };
         let fate = self.deliver(now, view, ingress, header.options, &mut inner, output);
@@ -294,10 +301,12 @@ impl Switch {
                     self.recorder.allow_errors(inner);
                 }
                 self.recorder.note_anycast(now, server.is_anycast, inner);
-                if !self.recorder.withholds(now, view.prefixes, ingress, inner) {
-                    mss::clamp(inner, view.tcp_mtu);
-                    output.deliver(inner);
+                if server.is_anycast {
+                    self.recorder.serve(now, view, ingress, inner);
                 }
+                self.recorder.note_end(ingress, inner);
+                mss::clamp(inner, view.tcp_mtu);
+                output.deliver(inner);
                 Fate::Delivered
             }
             Err(fate) => fate,
@@ -370,7 +379,7 @@ impl Switch {
             Ok(None) if header.options.has_unknown_critical() => Fate::Malformed,
             Ok(None) => {
                 let ingress = trail.nodes().next().unwrap_or(me);
-                let Some((header, mut inner)) = self.unwrap(ingress, header, inner) else {
+                let Some((header, mut inner)) = self.unwrap(now, view, ingress, header, inner, output) else {
                     return Fate::Ignored;
                 };
                 let fate = match header.is_test() {

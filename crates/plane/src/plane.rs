@@ -132,7 +132,7 @@ impl Plane {
 
     /// When packets are next due to leave, of those that are paced, wait for a restart or are delayed copies.
     pub fn due(&self) -> Time {
-        self.pacer.due().min(self.waiting.due()).min(self.traffic.sessions.due())
+        self.pacer.due().min(self.waiting.due()).min(self.traffic.due())
     }
 
     pub fn under_way(&self) -> UnderWay<'_> {

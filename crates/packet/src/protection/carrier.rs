@@ -1,9 +1,9 @@
-//! Messages between the two ends of a session, which travel as ordinary data.
+//! Messages between an ingress and an egress, which travel as ordinary data.
 //!
 //! A *carrier* is a UDP packet from and to 0.0.0.0. Every version relays it unchanged, none takes it from a host, and none
 //! hands it to one.
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use etherparse::{IpHeaders, Ipv4Header, PacketBuilder};
 use neap_core::NodeId;
@@ -19,6 +19,8 @@ const PORT: u16 = 9;
 const REPORT: u8 = 1;
 const REFUSAL: u8 = 2;
 const ORIGINAL: u8 = 3;
+const QUESTIONS: u8 = 4;
+const ANSWERS: u8 = 5;
 /// A flag in a report's last byte, which version 0.4.0 does not send.
 const TAKES_UNCHECKED: u8 = 1;
 
@@ -35,6 +37,10 @@ pub(crate) struct Report {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Carried<'a> {
     Report(Report),
+    /// Questions follow about connections to this anycast address.
+    Questions(IpAddr),
+    /// The answers to those follow.
+    Answers,
     /// The egress does not know the session.
     Refusal {
         egress: NodeId,
@@ -57,6 +63,9 @@ impl<'a> Carried<'a> {
                         .concat(),
                 )
             }
+            Self::Questions(IpAddr::V4(address)) => (QUESTIONS, address.octets().into()),
+            Self::Questions(IpAddr::V6(address)) => (QUESTIONS, address.octets().into()),
+            Self::Answers => (ANSWERS, Vec::new()),
             Self::Refusal { egress, session } => (REFUSAL, words(&[session, egress.0.into()])),
             Self::Original(options) => (ORIGINAL, options.bytes().into()),
         };
@@ -89,6 +98,9 @@ impl<'a> Carried<'a> {
                 let takes_unchecked = value.get(20).is_some_and(|flags| flags & TAKES_UNCHECKED != 0);
                 Self::Report(Report { session: word(0)?, request: word(1)?, outcome, takes_unchecked })
             }
+            QUESTIONS if length == 4 => Self::Questions((*value.first_chunk::<4>()?).into()),
+            QUESTIONS => Self::Questions((*value.first_chunk::<16>()?).into()),
+            ANSWERS => Self::Answers,
             REFUSAL => Self::Refusal { session: word(0)?, egress: NodeId(word(1)?.try_into().ok()?) },
             ORIGINAL => Self::Original(Options::parse(value).ok().filter(|it| !it.has_unknown_critical())?),
             _ => return None,

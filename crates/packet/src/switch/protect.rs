@@ -28,12 +28,12 @@ fn first_link(view: View<'_>, dest: NodeId, links: &[LinkId]) -> Option<LinkId> 
     }
 }
 
-/// Sends a message to the other end of a session. It is no sender's traffic, so it is not metered as such.
-fn tell(view: View<'_>, dest: NodeId, message: Carried, output: &mut impl Output) {
+/// Sends a message and its `rest` to another node. It is no sender's traffic, so it is not metered as such.
+pub(super) fn tell(view: View<'_>, dest: NodeId, message: Carried, rest: &[u8], output: &mut impl Output) {
     let (priority, trail, waypoints) = (Priority::High, Trail::default(), Waypoints::NONE);
     if let Verdict::Send { link, tag, .. } = view.table.forward(dest, None, trail.nodes())
         && let Some(header) = for_neighbour(view, link, Header { priority, ..Header::basic(tag, dest) })
-        && let Some(mut carrier) = message.wrap(0, &[])
+        && let Some(mut carrier) = message.wrap(0, rest)
         && let Ok(inner) = &IpPacket::parse(&mut carrier)
     {
         output.send(
@@ -203,12 +203,15 @@ impl Switch {
     #[inline]
     pub(super) fn unwrap<'a>(
         &self,
+        now: Time,
+        view: View<'_>,
         from: NodeId,
         header: Header<'a>,
         inner: IpPacket<'a>,
+        output: &mut impl Output,
     ) -> Option<(Header<'a>, IpPacket<'a>)> {
         if header.path == PathLabel::UNKNOWN && Carried::is_in(&inner) {
-            return self.open_carrier(from, header, inner);
+            return self.open_carrier(now, view, from, header, inner, output);
         }
         Some((header, inner))
     }
@@ -216,13 +219,18 @@ impl Switch {
     #[cold]
     fn open_carrier<'a>(
         &self,
+        now: Time,
+        view: View<'_>,
         from: NodeId,
         header: Header<'a>,
         carrier: IpPacket<'a>,
+        output: &mut impl Output,
     ) -> Option<(Header<'a>, IpPacket<'a>)> {
         let (outbound, relays) = (&self.recorder.sessions().outbound, Carried::relays_passed(&carrier));
         match Carried::read(carrier)? {
             (Carried::Report(report), _) => outbound.take_report(from, report),
+            (Carried::Questions(address), rest) => self.answer(now, view, (from, address), rest, output),
+            (Carried::Answers, rest) => self.take_answers(now, from, rest),
             (Carried::Refusal { egress, session }, _) => outbound.end(egress, session),
             (Carried::Original(options), rest) => {
                 let mut original = IpPacket::parse(rest).ok().filter(|it| it.ttl() > relays)?;
@@ -265,7 +273,7 @@ impl Switch {
             }
         }
         let report = inbound.answer(now, ingress, options.request()?)?;
-        tell(view, ingress, Carried::Report(report), output);
+        tell(view, ingress, Carried::Report(report), &[], output);
         None
     }
 
@@ -279,7 +287,7 @@ impl Switch {
         output: &mut impl Output,
     ) -> Fate {
         if self.refusals.allow(now) {
-            tell(view, ingress, Carried::Refusal { egress, session }, output);
+            tell(view, ingress, Carried::Refusal { egress, session }, &[], output);
         }
         Fate::NoSession
     }

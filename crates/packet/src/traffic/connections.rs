@@ -1,32 +1,30 @@
 //! Remembers the node of each connection to an anycast address, so that a change of the best node moves only new ones.
 //!
-//! A connection is any flow but ICMP's. One that was running before the address had a second node is not in the table.
-//! It is known by not being new, and goes to the node that the address had then. Nor is one that has come over
-//! from another gateway, which is likeliest at the best node. Either is a guess, which for TCP begins a [search].
+//! A connection is any flow but ICMP's. The node that serves it notes it in the same table, with itself as its node.
+//! A sender's table is thus only a cache: it can [ask](inquiry) about a connection that it does not know.
 
-mod denial;
+mod inquiry;
 mod queries;
-mod search;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64, AtomicUsize};
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use neap_core::{NodeId, Span, Time};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
-use self::denial::Denial;
+pub(crate) use self::inquiry::{Answer, Question};
+use self::inquiry::{Finding, Inquiries, Questions};
 use self::queries::{Crowd, Habit};
-use self::search::Search;
 use super::FORGET_AFTER;
 use super::mirror::{Mirror, Place, Record};
 use crate::anycast::{Anycast, REMEMBER_OPEN};
-use crate::ip::{ACK, FIN, RST, SYN};
+use crate::ip::{FIN, RST, SYN};
 use crate::{IpPacket, PrefixTable};
 
 /// A drain asks about connections far more often than this.
@@ -54,14 +52,10 @@ pub(super) fn phase_of(flags: Option<u8>) -> u8 {
     }
 }
 
-/// What this node knows of having sent a flow to another.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Sent {
-    Lately,
-    Likely,
-    Perhaps,
-    NotInThisRun,
-}
+/// How sure a sender is of a connection's node.
+const SETTLED: u8 = 0;
+const UNASKED: u8 = 1;
+const ASKED: u8 = 2;
 
 struct Connection {
     address: IpAddr,
@@ -69,9 +63,11 @@ struct Connection {
     phase: AtomicU8,
     /// The server has closed its direction, or either end has reset both.
     is_server_done: AtomicBool,
-    denial: Denial,
+    certainty: AtomicU8,
     habit: Habit,
-    search: Option<Box<Mutex<Search>>>,
+    /// At the node that serves it, the ingress that it comes by, and when it last came by another or zero.
+    ingress: AtomicU16,
+    seen_by_other: AtomicU64,
     seen: AtomicU64,
     place: Place,
 }
@@ -83,9 +79,10 @@ impl Connection {
             node: record.node.0.into(),
             phase: record.phase.into(),
             is_server_done: false.into(),
-            denial: Denial::default(),
+            certainty: SETTLED.into(),
             habit: Habit::default(),
-            search: None,
+            ingress: 0.into(),
+            seen_by_other: 0.into(),
             seen: seen.0.into(),
             place,
         }
@@ -102,6 +99,16 @@ impl Connection {
     fn record(&self, key: u64) -> Record {
         let phase = if self.is_open() { OPEN } else { self.phase.load(Relaxed) };
         Record { address: self.address, key, node: self.node(), phase }
+    }
+
+    /// If not, a packet with its key begins a new connection.
+    fn goes_on(&self, anycast: &Anycast) -> bool {
+        self.seen() >= anycast.since && !self.habit.is_over()
+    }
+
+    /// It is TCP, and its packets wait until its node has been found.
+    fn is_waiting(&self) -> bool {
+        self.certainty.load(Acquire) != SETTLED && self.phase.load(Relaxed) != OPENING
     }
 
     fn is_open(&self) -> bool {
@@ -217,12 +224,22 @@ pub struct Connections {
     watched: RwLock<Vec<IpAddr>>,
     watched_until: AtomicU64,
     mirror: Arc<Mirror>,
+    pub(crate) inquiries: Inquiries,
 }
 
 impl Connections {
     pub(super) fn new(limit: usize, mirror: Arc<Mirror>) -> Self {
-        let (entries, watched, watched_until) = Default::default();
-        Self { entries, len: 0.into(), limit, last_served: 0.into(), watched, watched_until, mirror }
+        let (entries, watched, watched_until, inquiries) = Default::default();
+        Self {
+            entries,
+            len: 0.into(),
+            limit,
+            last_served: 0.into(),
+            watched,
+            watched_until,
+            mirror,
+            inquiries,
+        }
     }
 
     /// Has `write` keep a copy of the table, by putting bytes at an offset. Call it once, before the first connection.
@@ -230,114 +247,183 @@ impl Connections {
         assert!(self.mirror.write.set(Box::new(write)).is_ok(), "there is a mirror already");
     }
 
-    /// The node of a packet's connection. `sent_to` says whether its flow has been sent to a node.
+    /// The node of a packet's connection, or `None` while that is being asked. The connection `was_running` if this
+    /// node was sending it when the address got its second node.
     pub(super) fn node_of(
         &self,
         now: Time,
         (key, packet): (u64, &IpPacket<'_>),
         (anycast, best): (&Anycast, NodeId),
-        sent_to: impl Fn(NodeId) -> Sent,
-    ) -> NodeId {
+        was_running: impl Fn() -> bool,
+    ) -> Option<NodeId> {
         if queries::is_dns_query(packet) {
-            return best;
+            return Some(best);
         }
-        let flags = packet.tcp_flags();
-        let is_syn = flags.is_some_and(|flags| flags & SYN != 0);
-        let is_reset = flags.is_some_and(|flags| flags & RST != 0);
-        let phase = phase_of(flags);
         let or_best = |node| if anycast.keeps(now, node) { node } else { best };
-        let entries = self.entries.pin();
-        let goes_on = |it: &&Connection| !is_syn && it.seen() >= anycast.since && !it.habit.is_over();
-        if let Some(known) = entries.get(&key).filter(goes_on) {
-            let keeps = |node| anycast.keeps(now, node);
-            let sought = known.search.as_ref().map(|it| it.lock()).map(|mut it| {
-                it.excuse_absence(now, |node| anycast.awaits(node));
-                (it.node_for(now, packet, keeps), it.likeliest())
-            });
-            let (tried, likeliest) = sought.unwrap_or_default();
-            let node = or_best(likeliest.or(tried).unwrap_or(known.node()));
-            known.habit.note(packet, now - known.seen());
-            known.denial.note_sent(now, packet);
-            let is_news =
-                node != known.node() || phase > known.phase.load(Relaxed) || is_reset && known.is_open();
-            if is_news || now - known.seen() >= NOTE_EVERY {
-                known.node.store(node.0, Relaxed);
-                known.phase.fetch_max(phase, Relaxed);
-                known.is_server_done.fetch_or(is_reset, Relaxed);
-                known.seen.fetch_max(now.0, Relaxed);
+        let (entries, flags) = (self.entries.pin(), packet.tcp_flags());
+        let is_syn = flags.is_some_and(|flags| flags & SYN != 0);
+        let known = entries.get(&key);
+        let connection = match known.filter(|it| !is_syn && it.goes_on(anycast)) {
+            Some(known) => self.follow(now, (key, packet), known, or_best(known.node())),
+            None => {
+                let stray = if now - anycast.since < REMEMBER_OPEN { or_best(anycast.former) } else { best };
+                let (node, certainty) = match flags {
+                    _ if is_syn || known.is_some_and(|it| it.habit.is_over()) => (best, SETTLED),
+                    _ if was_running() => (or_best(anycast.first), SETTLED),
+                    Some(_) => (stray, UNASKED),
+                    None if now < anycast.restarted_until && anycast.lacks_flows => {
+                        (or_best(anycast.first), UNASKED)
+                    }
+                    None => (best, UNASKED),
+                };
+                let has_choice = anycast.keepers(now).any(|it| it != node);
+                self.begin(
+                    now.max(anycast.since),
+                    (key, packet),
+                    node,
+                    if has_choice { certainty } else { SETTLED },
+                );
+                // With no room to remember it, a connection must start where its later packets will go.
+                let Some(begun) = entries.get(&key) else { return Some(stray) };
+                begun
             }
-            if is_news {
-                self.mirror.set(known.place, &known.record(key));
-            }
-            return tried.map_or(node, or_best);
-        }
-        let stray = if now - anycast.since < REMEMBER_OPEN { or_best(anycast.former) } else { best };
-        // With no room to remember it, a connection must start where its later packets will go.
-        if self.len.load(Relaxed) >= self.limit && !entries.contains_key(&key) {
-            return stray;
-        }
-        let follows_query = entries.get(&key).is_some_and(|it| it.habit.is_over());
-        let is_new = is_syn || follows_query;
-        let is_running = !is_new && sent_to(anycast.first) == Sent::Lately;
-        let node = match flags {
-            _ if is_new => best,
-            _ if is_running => or_best(anycast.first),
-            Some(_) if anycast.is_former_drained => stray,
-            Some(_) if now < anycast.inherits_until || sent_to(anycast.former) != Sent::NotInThisRun => stray,
-            None if now < anycast.restarted_until && anycast.lacks_flows => or_best(anycast.first),
-            _ => best,
         };
-        let is_guess = flags.is_some() && !is_syn && !is_running;
-        let likeliest = [node, best, stray].into_iter().chain(anycast.keepers(now));
-        let search =
-            is_guess.then(|| Search::new(now, likeliest, sent_to(node) == Sent::Likely, packet)).flatten();
-        let record = Record { address: packet.destination(), key, node, phase };
-        let connection = Connection {
-            is_server_done: is_reset.into(),
-            habit: Habit::new(follows_query),
-            search: search.map(|it| Mutex::new(it).into()),
-            ..Connection::new(&record, self.mirror.take_place(), now.max(anycast.since))
-        };
-        connection.habit.note(packet, Span::ZERO);
-        self.mirror.set(connection.place, &connection.record(key));
-        self.insert(key, connection);
+        let node = (!connection.is_waiting()).then(|| connection.node());
+        let certainty = &connection.certainty;
+        if certainty.load(Relaxed) == UNASKED && self.inquiries.open(now, key, connection.address, node) {
+            _ = certainty.compare_exchange(UNASKED, ASKED, Relaxed, Relaxed);
+        }
         node
     }
 
-    /// Takes a server's segment with SYN, FIN or RST. Says whether it only shows that a guess was wrong, be it this node's or
-    /// that of another gateway, which the client has gone over to.
-    pub(super) fn hear(&self, now: Time, table: &PrefixTable, key: u64, from: NodeId, flags: u8) -> bool {
-        let entries = self.entries.pin();
-        let Some(known) = entries.get(&key) else { return false };
-        if flags & SYN != 0 {
-            if from != known.node() {
-                known.denial.note_accepted(from);
-            }
-            return false;
+    /// Notes a packet for one of this node's own anycast addresses, which has come by that `ingress`.
+    pub(super) fn serve(
+        &self,
+        now: Time,
+        (key, packet): (u64, &IpPacket<'_>),
+        (anycast, me): (&Anycast, NodeId),
+        ingress: NodeId,
+    ) {
+        if queries::is_dns_query(packet) {
+            return;
         }
-        // A host that aborts a connection sets ACK too, and one that has none does not (RFC 9293, 3.10.7.1).
-        if flags & (RST | ACK) == RST {
-            let is_kept = table.anycast(known.address).is_some_and(|it| it.keeps(now, known.node()));
-            let search = known.search.as_ref().map(|it| it.lock());
-            if let Some(next) =
-                search.and_then(|mut it| it.outlasts_denial(now, from).then(|| it.likeliest())?)
-            {
-                known.node.store(next.0, Relaxed);
-                known.denial.note_withheld();
-                self.mirror.set(known.place, &known.record(key));
-                return true;
-            }
-            if from != known.node() && known.is_open() && is_kept && !known.denial.is_confirmed(now, from) {
-                known.denial.note_withheld();
-                return true;
-            }
+        let (entries, is_syn) = (self.entries.pin(), packet.tcp_flags().is_some_and(|it| it & SYN != 0));
+        let Some(known) = entries.get(&key).filter(|it| !is_syn && it.node() == me && it.goes_on(anycast))
+        else {
+            self.begin(now.max(anycast.since), (key, packet), me, SETTLED);
+            entries.get(&key).inspect(|it| it.ingress.store(ingress.0, Relaxed));
+            return;
+        };
+        if known.ingress.load(Relaxed) != ingress.0 {
+            known.seen_by_other.store(known.seen().0, Relaxed);
+            known.ingress.store(ingress.0, Relaxed);
         }
-        if from == known.node() {
+        self.follow(now, (key, packet), known, me);
+    }
+
+    /// Notes a connection's first packet, if there is room.
+    fn begin(&self, now: Time, (key, packet): (u64, &IpPacket<'_>), node: NodeId, certainty: u8) {
+        let earlier = self.entries.pin().get(&key).map(|it| it.habit.is_over());
+        if self.len.load(Relaxed) >= self.limit && earlier.is_none() {
+            return;
+        }
+        let flags = packet.tcp_flags();
+        let record = Record { address: packet.destination(), key, node, phase: phase_of(flags) };
+        let connection = Connection {
+            is_server_done: flags.is_some_and(|flags| flags & RST != 0).into(),
+            certainty: certainty.into(),
+            habit: Habit::new(earlier == Some(true)),
+            ..Connection::new(&record, self.mirror.take_place(), now)
+        };
+        connection.habit.note(packet, Span::ZERO);
+        self.reflect(key, &connection);
+        self.insert(key, connection);
+    }
+
+    /// Notes a later packet of the client's, which goes to `node`.
+    fn follow<'a>(
+        &self,
+        now: Time,
+        (key, packet): (u64, &IpPacket<'_>),
+        known: &'a Connection,
+        node: NodeId,
+    ) -> &'a Connection {
+        let flags = packet.tcp_flags();
+        let (phase, is_reset) = (phase_of(flags), flags.is_some_and(|flags| flags & RST != 0));
+        known.habit.note(packet, now - known.seen());
+        let has_moved = node != known.node();
+        let is_news = has_moved || phase > known.phase.load(Relaxed) || is_reset && known.is_open();
+        if has_moved {
+            known.node.store(node.0, Relaxed);
+        }
+        if is_news || now - known.seen() >= NOTE_EVERY {
+            known.phase.fetch_max(phase, Relaxed);
+            known.is_server_done.fetch_or(is_reset, Relaxed);
+            known.seen.fetch_max(now.0, Relaxed);
+        }
+        if is_news {
+            self.reflect(key, known);
+        }
+        known
+    }
+
+    /// Writes a connection to the mirror. The next run must ask again about one that still waits.
+    fn reflect(&self, key: u64, connection: &Connection) {
+        if !connection.is_waiting() {
+            self.mirror.set(connection.place, &connection.record(key));
+        }
+    }
+
+    /// Takes a server's segment with FIN or RST, which has entered the overlay at `from`.
+    pub(super) fn hear_end(&self, key: u64, from: NodeId, flags: u8) {
+        if let Some(known) = self.entries.pin().get(&key).filter(|it| it.node() == from) {
             known.is_server_done.store(true, Relaxed);
             known.phase.fetch_max(if flags & RST != 0 { CLOSING } else { OPENING }, Relaxed);
-            self.mirror.set(known.place, &known.record(key));
+            self.reflect(key, known);
         }
-        false
+    }
+
+    /// Whether this node has a connection that another asks about. It takes notes only of an address that is `anycast`.
+    pub(crate) fn answer(
+        &self,
+        now: Time,
+        (me, anycast): (NodeId, Option<&Anycast>),
+        asker: NodeId,
+        Question { key, is_guessed }: Question,
+    ) -> Answer {
+        let Some(anycast) = anycast else { return Answer::Unsure };
+        match self.entries.pin().get(&key).filter(|it| it.node() == me && it.goes_on(anycast)) {
+            None if anycast.had_one_node || anycast.lacks_flows => Answer::Unsure,
+            Some(it) if is_guessed && it.ingress.load(Relaxed) == asker.0 => {
+                let seen = Time(it.seen_by_other.load(Relaxed));
+                if seen == Time(0) { Answer::Lacks } else { Answer::Has(now - seen) }
+            }
+            Some(it) if it.is_open() || it.phase.load(Relaxed) == OPENING => Answer::Has(now - it.seen()),
+            _ => Answer::Lacks,
+        }
+    }
+
+    /// When there are questions to send, or answers to act on.
+    pub fn due(&self) -> Time {
+        self.inquiries.due()
+    }
+
+    /// Moves the connections whose nodes have been found. Gives the questions to send, and the packets that have waited.
+    pub(crate) fn advance(&self, now: Time, table: &PrefixTable) -> (Questions, Vec<Vec<u8>>) {
+        let (questions, findings) = self.inquiries.advance(now, table);
+        let entries = self.entries.pin();
+        let settle = |Finding { key, node, held }| {
+            // A connection that is settled already has begun anew on the same ports.
+            let known = entries.get(&key).filter(|it| it.certainty.load(Relaxed) != SETTLED)?;
+            let is_news = known.is_waiting() || node.is_some_and(|it| it != known.node());
+            node.inspect(|node| known.node.store(node.0, Relaxed));
+            known.certainty.store(SETTLED, Release);
+            if is_news {
+                self.reflect(key, known);
+            }
+            held
+        };
+        (questions, findings.into_iter().filter_map(settle).collect())
     }
 
     fn insert(&self, key: u64, connection: Connection) {
@@ -353,14 +439,14 @@ impl Connections {
         let Some(known) = entries.get(&key) else { return };
         known.seen.fetch_max(now.0, Relaxed);
         if known.node.swap(node.0, Relaxed) != node.0 {
-            known.search.iter().for_each(|it| *it.lock() = Search::default());
-            self.mirror.set(known.place, &known.record(key));
+            known.certainty.store(SETTLED, Release);
+            self.reflect(key, known);
         }
     }
 
     /// The node of a connection that is known, without counting as a packet of it.
     pub(super) fn peek(&self, key: u64) -> Option<NodeId> {
-        self.entries.pin().get(&key).map(Connection::node)
+        self.entries.pin().get(&key).filter(|it| !it.is_waiting()).map(Connection::node)
     }
 
     /// Forgets the silent. A crowded table first loses the queries that are over, and the half-closed that have been
@@ -447,9 +533,11 @@ impl Connections {
         let former = |anycast: &Anycast| Some(anycast.former.0).filter(|&it| it != anycast.chosen.0);
         let mut lists = Lists::default();
         for (&key, it) in self.entries.pin().iter() {
-            let is_implied =
-                |at: &Anycast| it.node() == at.chosen && (!is_last || it.is_open() && former(at).is_none());
-            let is_listed = |at: &Anycast| !is_implied(at) && it.seen() >= at.since;
+            let is_served = Some(it.node()) == table.me();
+            let is_implied = |at: &Anycast| {
+                it.node() == at.chosen && (!is_last || it.is_open() && former(at).is_none() && !is_served)
+            };
+            let is_listed = |at: &Anycast| !is_implied(at) && it.seen() >= at.since && !it.is_waiting();
             if table.anycast(it.address).is_some_and(is_listed) {
                 lists.add(&it.record(key));
             }

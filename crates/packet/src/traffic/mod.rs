@@ -4,7 +4,6 @@
 //! Each thread writes through a [`Recorder`] of its own. Only a key's first packet allocates, and no packet waits for
 //! a reader. `journal/flow-table.md` has the measurements behind this.
 
-mod carried;
 mod connections;
 mod diverted;
 mod ends;
@@ -25,8 +24,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use neap_core::{Detours, Ended, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Sender, Span, Time};
 use parking_lot::Mutex;
 
-use self::carried::Carried;
-use self::connections::Sent;
+pub(crate) use self::connections::{Answer, Question};
 pub use self::connections::{Connections, SavedAnycast};
 use self::diverted::Diverted;
 pub use self::ends::Arrived;
@@ -76,7 +74,6 @@ pub struct Traffic {
     fragments: Fragments,
     connection_fragments: Fragments,
     standby_fragments: Fragments,
-    carried: Carried,
     diverted: Diverted,
     quotas: Quotas,
     ends: Ends,
@@ -151,7 +148,6 @@ impl Traffic {
             fragments: Fragments::new(),
             connection_fragments: Fragments::new(),
             standby_fragments: Fragments::new(),
-            carried: Carried::new(),
             diverted: Diverted::new(limit * Self::CONNECTIONS_PER_FLOW, mirror),
             quotas: Quotas::new(),
             ends: Ends::default(),
@@ -160,6 +156,11 @@ impl Traffic {
             detoured: 0.into(),
             fallbacks: 0.into(),
         }
+    }
+
+    /// When the switch has delayed copies to send, or questions about anycast connections.
+    pub fn due(&self) -> Time {
+        self.sessions.due().min(self.connections.due())
     }
 
     /// Keeps rates fresh and makes room. It visits every entry, so it suits a thread of its own.
@@ -172,7 +173,7 @@ impl Traffic {
         self.ends.arrived.sweep(now);
         self.blocks.arrived.sweep(now);
         self.flows.watch_flood(now, Self::SWEEP_EVERY);
-        self.flows.sweep(now, |key, _| self.carried.add(key));
+        self.flows.sweep(now, |_, _| {});
         self.senders.sweep(now, |(_, _, dest, _), is_silent| dests.extend((!is_silent).then_some(dest)));
         *self.busy.lock() = dests;
     }
@@ -360,29 +361,36 @@ impl Recorder {
         &self.traffic.sessions
     }
 
-    /// The node for a packet to an anycast address, whose new connections go to `best`.
+    pub(crate) fn connections(&self) -> &Connections {
+        &self.traffic.connections
+    }
+
+    /// The node for a packet to an anycast address, whose new connections go to `best`. It is `None` while the
+    /// address's nodes are being asked.
     pub(crate) fn anycast_node(
         &self,
         now: Time,
         anycast: &Anycast,
         best: NodeId,
         packet: &IpPacket<'_>,
-    ) -> NodeId {
-        let Traffic { connections, flows, fragments, carried, .. } = &*self.traffic;
+    ) -> Option<NodeId> {
+        let Traffic { connections, flows, fragments, .. } = &*self.traffic;
         let key = |packet: &IpPacket<'_>| self.traffic.connection_key(packet);
         if icmp::is_icmp(packet) {
             // An error goes to the node whose packet it is about, or that node would never learn a path's MTU.
             let node =
                 icmp::turn_quote(packet, &mut Turned::default()).and_then(|it| connections.peek(key(&it)));
-            return node.filter(|&node| anycast.keeps(now, node)).unwrap_or(best);
+            return Some(node.filter(|&node| anycast.keeps(now, node)).unwrap_or(best));
         }
-        let sent_to = |node| match (node, flow_of(fragments, &Dissection::of(packet))) {
-            flow if flows.contains(flow) => Sent::Lately,
-            flow if carried.likely_has(flow) => Sent::Likely,
-            flow if carried.may_have(flow) => Sent::Perhaps,
-            _ => Sent::NotInThisRun,
-        };
-        connections.node_of(now, (key(packet), packet), (anycast, best), sent_to)
+        let was_running = || flows.contains((anycast.first, flow_of(fragments, &Dissection::of(packet))));
+        connections.node_of(now, (key(packet), packet), (anycast, best), was_running)
+    }
+
+    /// Keeps a packet for which no node was found, if it is the first of a connection that is being asked about.
+    #[cold]
+    pub(crate) fn holds(&self, packet: &IpPacket<'_>) -> bool {
+        let inquiries = &self.traffic.connections.inquiries;
+        inquiries.due() != Time::NEVER && inquiries.hold(self.traffic.connection_key(packet), packet.bytes())
     }
 
     /// Whether the packet is of a known connection, whose node still keeps it.
@@ -392,24 +400,27 @@ impl Recorder {
             && node.is_some_and(|it| anycast.keeps(now, it))
     }
 
-    /// Notes a packet for the host that may open or end an anycast connection. Says whether it is a reset by a node that was
-    /// only a guess, which the host must not get.
+    /// Notes a segment that has entered the overlay at `from`, if it may be a server's that ends an anycast connection.
     #[inline]
-    pub(crate) fn withholds(
-        &self,
-        now: Time,
-        table: &crate::PrefixTable,
-        from: NodeId,
-        packet: &IpPacket<'_>,
-    ) -> bool {
-        let Some(flags) = packet.tcp_flags().filter(|flags| flags & (SYN | FIN | RST) != 0) else {
-            return false;
-        };
-        let key = packet.view().turn(&mut Turned::default()).map(|it| self.traffic.connection_key(&it));
-        key.is_some_and(|key| self.traffic.connections.hear(now, table, key, from, flags))
+    pub(crate) fn note_end(&self, from: NodeId, packet: &IpPacket<'_>) {
+        if let Some(flags) = packet.tcp_flags().filter(|flags| flags & (FIN | RST) != 0)
+            && let Some(call) = packet.view().turn(&mut Turned::default())
+        {
+            self.traffic.connections.hear_end(self.traffic.connection_key(&call), from, flags);
+        }
     }
 
-    /// Notes a delivered packet, if it is for one of this node's own anycast addresses.
+    /// Notes a packet that has come by `ingress` for one of this node's own anycast addresses.
+    #[inline(never)]
+    pub(crate) fn serve(&self, now: Time, view: View<'_>, ingress: NodeId, packet: &IpPacket<'_>) {
+        if let Some(anycast) = view.prefixes.anycast(packet.destination()).filter(|_| !icmp::is_icmp(packet))
+        {
+            let key = self.traffic.connection_key(packet);
+            self.traffic.connections.serve(now, (key, packet), (anycast, view.table.me()), ingress);
+        }
+    }
+
+    /// Notes that traffic passes, if the packet is to or from one of this node's own anycast addresses.
     #[inline]
     pub(crate) fn note_anycast(&self, now: Time, is_anycast: bool, packet: &IpPacket<'_>) {
         if (is_anycast || self.traffic.connections.watches(now, packet)) && !icmp::is_icmp(packet) {

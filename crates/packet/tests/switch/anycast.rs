@@ -1,6 +1,6 @@
 //! Which node the ingress sends a packet for an anycast address to. It is node 1 of the ring.
 
-mod guesses;
+mod asking;
 mod lifetimes;
 mod standby;
 
@@ -24,6 +24,7 @@ const ACK: u8 = 0x10;
 const RST: u8 = 0x04;
 
 struct Ingress {
+    me: u16,
     now: Time,
     directory: Directory,
     traffic: Arc<Traffic>,
@@ -43,7 +44,11 @@ impl Ingress {
     }
 
     fn with_limit(flows: usize, nodes: &[u16]) -> Self {
-        let (directory, traffic) = (Directory::new(NodeId(1)), Arc::new(Traffic::with_limit(flows)));
+        Self::at(1, flows, nodes)
+    }
+
+    fn at(me: u16, flows: usize, nodes: &[u16]) -> Self {
+        let (directory, traffic) = (Directory::new(NodeId(me)), Arc::new(Traffic::with_limit(flows)));
         let switch = Switch::new(traffic.clone());
         let mirror = Arc::<Mutex<Vec<u8>>>::default();
         let file = mirror.clone();
@@ -54,7 +59,8 @@ impl Ingress {
             file[offset as usize..end].copy_from_slice(bytes);
         });
         let (lost, restarting, dark) = Default::default();
-        let mut ingress = Self { now: Time(0), directory, traffic, switch, lost, restarting, dark, mirror };
+        let mut ingress =
+            Self { me, now: Time(0), directory, traffic, switch, lost, restarting, dark, mirror };
         nodes.iter().for_each(|&node| ingress.announce(node, false));
         ingress
     }
@@ -96,11 +102,27 @@ impl Ingress {
         self.directory.refresh(self.now, metric, |_, _| {});
     }
 
-    fn send(&mut self, mut inner: Vec<u8>) -> u16 {
-        let (view, mut seen) = (View { prefixes: self.directory.table(), ..RING.view(1) }, Seen::default());
-        self.switch.ingress(self.now, view, &mut inner, &mut seen);
+    fn enter(&mut self, mut inner: Vec<u8>, seen: &mut Seen) {
+        let view = View { prefixes: self.directory.table(), ..RING.view(self.me.into()) };
+        self.switch.ingress(self.now, view, &mut inner, seen);
         self.switch.flush();
-        DataPacket::parse(&mut seen.0[0].1).unwrap().header.dest.0
+    }
+
+    fn inquire(&mut self, seen: &mut Seen) {
+        let view = View { prefixes: self.directory.table(), ..RING.view(self.me.into()) };
+        self.switch.inquire(self.now, view, seen).into_iter().for_each(|it| self.enter(it, seen));
+    }
+
+    /// Gives the node that a packet goes to. No node answers a question, so one that waits does so until that is clear.
+    fn send(&mut self, inner: Vec<u8>) -> u16 {
+        let (now, mut seen) = (self.now, Seen::default());
+        self.enter(inner, &mut seen);
+        if seen.0.is_empty() {
+            self.now += Span::secs(1);
+            self.inquire(&mut seen);
+            self.now = now;
+        }
+        DataPacket::parse(&mut seen.0.last_mut().unwrap().1).unwrap().header.dest.0
     }
 
     /// Sends in both IP versions, which must agree.

@@ -119,9 +119,13 @@ impl Filler<'_> {
         switch.destination(self.now, self.snapshot.view(), &IpPacket::parse(packet).ok()?).ok()
     }
 
-    /// Takes the copies of protected packets that have been held back for long enough.
+    /// Takes the copies of protected packets that have been held back for long enough, and the packets whose
+    /// anycast node has been found.
     pub fn take_delayed(&mut self, switch: &mut Switch) {
         self.packets += switch.send_delayed(self.now, self.snapshot.view(), self);
+        for mut packet in switch.inquire(self.now, self.snapshot.view(), self) {
+            self.take_from_host(&mut packet, switch);
+        }
     }
 
     /// Whether the host has routed one of our own sealed datagrams into the overlay.
