@@ -117,6 +117,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Steering an exit's client by marks](steering-by-marks.md)
 - [Sealing an exit's traffic](sealing-exits.md)
 - [The extended data header](extended-header.md)
+- [A header that is enough for a relay](a-header-for-relays.md)
 - [The plane apart from its I/O](plane-and-back-ends.md)
 - [The node without I/O or a clock](node-without-io.md)
 - [A thread for each receive queue](a-thread-for-each-queue.md)

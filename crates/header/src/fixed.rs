@@ -13,8 +13,15 @@ const LABEL: u8 = 0x1f;
 
 /// The sixth byte has the priority in its top two bits, then this flag, then the TTL.
 const HAS_TENANT: u8 = 0x20;
-/// A TTL of this much or more is written as this, and sets no limit for relays. The egress still checks the real one.
-const LARGE_TTL: u8 = 0x1f;
+/// A TTL of this much or more is written as this.
+pub const LARGE_TTL: u8 = 0x1f;
+
+/// Where the options start in a datagram with this first byte and this count of nodes visited. The layout of version
+/// 0.4.1 has them in the same place, which is also where test rigs look.
+#[inline]
+pub const fn options_offset(first: u8, visited: u8) -> usize {
+    Fixed::SIZE - WORD + WORD * (visited as usize + (first & WORDS_AHEAD) as usize)
+}
 
 /// Which paths a packet may take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,26 +36,35 @@ pub enum Rule {
 
 /// What a queue needs to know about how a flow answers to delay and loss.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum FlowKind {
+pub enum FlowProtocol {
     /// It is not expected to slow down.
     #[default]
     Other,
     Tcp,
-    /// QUIC, by its port or its handshake.
     Quic,
-    /// A full UDP packet of a flow whose first bytes are scrambled, as QUIC's are.
-    Scrambled,
+}
+
+impl FlowProtocol {
+    /// Takes the lowest two bits. The value 3 is reserved.
+    #[inline]
+    pub const fn from_bits(bits: u8) -> Self {
+        match bits & 3 {
+            1 => Self::Tcp,
+            2 => Self::Quic,
+            _ => Self::Other,
+        }
+    }
 }
 
 /// A packet's flow, as far as queues tell flows apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Flow {
-    pub kind: FlowKind,
-    /// Only its remainder by [`Flow::HASHES`] is carried.
+pub struct FlowLabel {
+    pub protocol: FlowProtocol,
+    /// Only its remainder by [`FlowLabel::HASHES`] is carried.
     pub hash: u16,
 }
 
-impl Flow {
+impl FlowLabel {
     pub const HASHES: u16 = 1 << 12;
 }
 
@@ -66,7 +82,7 @@ pub struct Fields {
     pub ttl: u8,
     pub dest: u16,
     pub rule: Rule,
-    pub flow: Flow,
+    pub flow: FlowLabel,
     /// The number of nodes visited, the sender included.
     pub visited: u8,
     /// At most [`MOST_AHEAD`](crate::MOST_AHEAD).
@@ -90,7 +106,7 @@ impl Fixed {
         let second = if fields.has_options { HAS_OPTIONS } else { 0 } | LAYOUT | fields.label & LABEL;
         let ttl = if fields.ttl < LARGE_TTL { fields.ttl } else { LARGE_TTL };
         let sixth = fields.priority << 6 | if fields.has_tenant { HAS_TENANT } else { 0 } | ttl;
-        let flow = (fields.flow.kind as u16) << 12 | (fields.flow.hash % Flow::HASHES);
+        let flow = (fields.flow.protocol as u16) << 12 | (fields.flow.hash % FlowLabel::HASHES);
         let [f0, f1] = ((fields.rule as u16) << 14 | flow).to_be_bytes();
         Self([DATA | words, second, t0, t1, fields.tos, sixth, d0, d1, fields.visited, f0, f1])
     }
@@ -129,13 +145,10 @@ impl Fixed {
         self.0[5] >> 6
     }
 
-    /// The packet's TTL at the ingress, or `u8::MAX` if that was large. No relay changes it.
+    /// The packet's TTL at the ingress, up to [`LARGE_TTL`]. No relay changes it.
     #[inline]
     pub const fn ttl(self) -> u8 {
-        match self.0[5] & LARGE_TTL {
-            LARGE_TTL => u8::MAX,
-            ttl => ttl,
-        }
+        self.0[5] & LARGE_TTL
     }
 
     #[inline]
@@ -160,14 +173,9 @@ impl Fixed {
     }
 
     #[inline]
-    pub const fn flow(self) -> Flow {
-        let kind = match self.0[9] >> 4 & 3 {
-            0 => FlowKind::Other,
-            1 => FlowKind::Tcp,
-            2 => FlowKind::Quic,
-            _ => FlowKind::Scrambled,
-        };
-        Flow { kind, hash: u16::from_be_bytes([self.0[9], self.0[10]]) % Flow::HASHES }
+    pub const fn flow(self) -> FlowLabel {
+        let protocol = FlowProtocol::from_bits(self.0[9] >> 4);
+        FlowLabel { protocol, hash: u16::from_be_bytes([self.0[9], self.0[10]]) % FlowLabel::HASHES }
     }
 
     /// Whether the last word before the options is a tenant's number.
@@ -196,10 +204,10 @@ impl Fixed {
     /// The offset of the options' length byte, or of the payload if there are no options.
     #[inline]
     pub const fn options_offset(self) -> usize {
-        self.slot_offset() + WORD * (self.0[0] & WORDS_AHEAD) as usize
+        options_offset(self.0[0], self.visited())
     }
 
-    /// Whether the TTL runs out at the receiver, if that is a relay.
+    /// Whether the TTL runs out at the receiver, if that is a relay. With [`LARGE_TTL`] it only may.
     #[inline]
     pub const fn is_expired(self) -> bool {
         self.visited() >= self.ttl()
@@ -238,7 +246,7 @@ mod tests {
         ttl: 3,
         dest: 258,
         rule: Rule::Bound,
-        flow: Flow { kind: FlowKind::Quic, hash: 0xabc },
+        flow: FlowLabel { protocol: FlowProtocol::Quic, hash: 0xabc },
         visited: 1,
         slots_ahead: 4,
         has_tenant: true,
@@ -288,7 +296,6 @@ mod tests {
                 .count()
         };
         assert_eq!([0, 1, 2, 3, 64].map(|ttl| relays(Fields { ttl, ..FIELDS })), [0, 0, 1, 2, 4]);
-        assert_eq!([30, 31].map(|ttl| relays(Fields { ttl, slots_ahead: 62, ..FIELDS })), [29, 62]);
-        assert_eq!(relays(Fields { ttl: 255, visited: 254, ..FIELDS }), 1);
+        assert_eq!([30, 31, 255].map(|ttl| relays(Fields { ttl, slots_ahead: 62, ..FIELDS })), [29, 30, 30]);
     }
 }

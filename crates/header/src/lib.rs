@@ -11,7 +11,7 @@
 pub mod ecn;
 mod fixed;
 
-pub use fixed::{Fields, Fixed, Flow, FlowKind, Rule};
+pub use fixed::{Fields, Fixed, FlowLabel, FlowProtocol, LARGE_TTL, Rule, options_offset};
 
 /// The size of a slot, and of a tenant's number.
 pub const WORD: usize = 2;

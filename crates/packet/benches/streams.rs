@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
-use neap_core::{BlockId, EpochTag, NodeId, Time};
+use neap_core::{BlockId, NodeId, Time};
 use neap_packet::{Dissection, Fate, Header, IpPacket, Recorder, Stamp, Tenancy, Traffic};
 
 const PACKETS: u32 = 4_000_000;
@@ -20,7 +20,7 @@ fn cost(traffic: &Arc<Traffic>, thread: u8, nodes: u32, is_egress: bool) -> f64 
     (bytes[12], bytes[16]) = (bytes[12] + thread, bytes[16] - thread);
     let packet = IpPacket::parse(&mut bytes).unwrap();
     let mut placed = recorder.place(Time(0), NodeId(1), &Dissection::of(&packet), Tenancy::NONE, None);
-    let (header, start) = (Header::basic(EpochTag(1), NodeId(1)), Instant::now());
+    let (header, start) = (Header::plain(NodeId(1)), Instant::now());
     for number in 0..PACKETS {
         let (now, packet) = (Time((number - number % BATCH).into()), black_box(&packet));
         placed.dest = NodeId((number & (nodes - 1)) as u16);

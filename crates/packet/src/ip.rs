@@ -9,9 +9,7 @@ use crate::Malformed;
 
 /// The two parts of IPv4's type of service, or *TOS*. IPv6 has the same byte.
 pub const DSCP: u8 = 0xfc;
-pub const ECN: u8 = 0x03;
-/// ECN's "congestion experienced".
-pub(crate) const CE: u8 = 3;
+pub const ECN: u8 = neap_header::ecn::MASK;
 
 pub(crate) const V4_HEADER: usize = 20;
 pub(crate) const V6_HEADER: usize = 40;
@@ -132,12 +130,19 @@ impl<'a> IpPacket<'a> {
         if fits { Ok(Self(bytes)) } else { Err(Malformed::Length) }
     }
 
-    pub(crate) fn into_bytes(self) -> &'a mut [u8] {
-        self.0
+    /// Does to the packet what relays have only noted in its header: lowers its TTL once for each of them, and gives it
+    /// any mark of congestion that the header's `tos` has.
+    #[inline]
+    pub fn catch_up(&mut self, relays: u8, tos: u8) {
+        if relays > 0 {
+            self.set_ttl(self.ttl().saturating_sub(relays));
+        }
+        if let Some(marked) = neap_header::ecn::merge(self.tos(), tos).filter(|&it| it != self.tos()) {
+            self.set_ecn(marked & ECN);
+        }
     }
 
-    pub fn lower_ttl(&mut self) {
-        let ttl = self.ttl().saturating_sub(1);
+    pub(crate) fn set_ttl(&mut self, ttl: u8) {
         if self.is_v4() {
             self.set_v4_word(8, [ttl, self.0[9]]);
         } else {
@@ -145,21 +150,12 @@ impl<'a> IpPacket<'a> {
         }
     }
 
-    pub(crate) fn set_ecn(&mut self, ecn: u8) {
+    fn set_ecn(&mut self, ecn: u8) {
         if self.is_v4() {
             self.set_v4_word(0, [self.0[0], self.0[1] & !ECN | ecn]);
         } else {
             self.0[1] = self.0[1] & !(ECN << 4) | ecn << 4;
         }
-    }
-
-    /// Sets ECN's "congestion experienced" if the sender understands it, and says so.
-    pub fn mark_congested(&mut self) -> bool {
-        let capable = self.tos() & ECN != 0;
-        if capable {
-            self.set_ecn(CE);
-        }
-        capable
     }
 
     /// The address must be of the packet's IP version. The transport's checksum is left to the caller.

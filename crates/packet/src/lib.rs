@@ -13,6 +13,7 @@ mod dissect;
 pub mod ecn;
 mod fate;
 mod filter;
+mod flow_label;
 mod fragments;
 mod header;
 mod icmp;
@@ -20,9 +21,11 @@ mod integrity;
 mod ip;
 pub mod kind;
 mod limit;
+mod malformed;
 mod mss;
 pub mod offload;
 mod options;
+mod outgoing;
 mod pair_cache;
 pub mod path;
 pub mod pieces;
@@ -47,30 +50,20 @@ pub use directory::{
 pub use dissect::{Dissection, FlowHeaders, Wrapper};
 pub use fate::Fate;
 pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, longest_default, numbered};
-pub use header::{DataPacket, Header, Trail, Waypoints};
+pub use header::{DataPacket, Header, ShortTag, Slots, Trail, contents};
 pub use ip::{FiveTuple, IpPacket, checksum};
 pub use limit::RateLimit;
+pub use malformed::Malformed;
+pub use neap_header::{FlowLabel, FlowProtocol, Rule};
 pub use options::{Options, OptionsBuffer, Sequence, Stamp};
+pub use outgoing::{Outgoing, Output};
 pub use prefix_table::PrefixTable;
 pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessions, Window};
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
 pub use reached::TunnelEnds;
-pub use switch::{Outgoing, Output, Switch};
+pub use switch::{Switch, legacy};
 pub use tenant::{Denial, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, UNFORWARDED_HOP_LIMIT};
 pub use traffic::{
     Arrived, Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Stranded, Traffic, TrafficTotals,
 };
 pub use view::View;
-
-/// Why a packet could not be read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Malformed {
-    #[error("the packet is cut short")]
-    Truncated,
-    #[error("the version is unknown")]
-    Version,
-    #[error("a length field disagrees with the packet")]
-    Length,
-    #[error("the trail is empty")]
-    NoTrail,
-}

@@ -6,7 +6,7 @@
 
 use neap_core::BlockId;
 
-use crate::Malformed;
+use crate::malformed::Malformed;
 
 const STAMP: u8 = 1;
 const REQUEST: u8 = 2;
@@ -14,7 +14,7 @@ const TEST: u8 = 3;
 const UNCHECKED: u8 = 4;
 const FIRST_CRITICAL: u8 = 8;
 const ORIGINAL: u8 = 8;
-const COPY: u8 = 9;
+const COPY: u8 = neap_header::COPY_OPTION;
 
 /// A header's options as they are on the wire. Each one is whole.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,6 +26,26 @@ impl<'a> Options<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let whole: usize = Self(bytes).iter().map(|(_, value)| 1 + value.len()).sum();
         if whole == bytes.len() && whole <= u8::MAX.into() { Ok(Self(bytes)) } else { Err(Malformed::Length) }
+    }
+
+    /// Reads the options that start `bytes`, if the header says that there are any. Gives them, and the bytes after them.
+    #[inline]
+    pub(crate) fn split_off(are_there: bool, bytes: &'a mut [u8]) -> Result<(Self, &'a mut [u8]), Malformed> {
+        if !are_there {
+            return Ok((Self::NONE, bytes));
+        }
+        let (&mut length, rest) = bytes.split_first_mut().ok_or(Malformed::Truncated)?;
+        let (options, rest) = rest.split_at_mut_checked(length.into()).ok_or(Malformed::Truncated)?;
+        Ok((Self::parse(options)?, rest))
+    }
+
+    /// Appends them behind their length, unless there are none.
+    #[inline]
+    pub(crate) fn encode(self, out: &mut Vec<u8>) {
+        if !self.is_empty() {
+            out.push(self.0.len() as u8);
+            out.extend_from_slice(self.0);
+        }
     }
 
     pub fn bytes(self) -> &'a [u8] {
@@ -49,7 +69,7 @@ impl<'a> Options<'a> {
         })
     }
 
-    pub fn has_critical(self) -> bool {
+    fn has_critical(self) -> bool {
         self.iter().any(|(kind, _)| kind >= FIRST_CRITICAL)
     }
 

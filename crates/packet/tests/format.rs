@@ -6,7 +6,10 @@ use std::collections::BTreeSet;
 
 use common::{udp4, udp6};
 use neap_core::{BlockId, EpochTag, LinkId, NodeId, PathId, Priority, Span, Time};
-use neap_packet::{DataPacket, Header, IpPacket, Malformed, RateLimit, Stamp, Trail, Waypoints};
+use neap_packet::{
+    DataPacket, FlowLabel, FlowProtocol, Header, IpPacket, Malformed, Outgoing, RateLimit, ShortTag, Slots,
+    Stamp, Tenancy, Trail, contents,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -14,52 +17,42 @@ fn hash(mut packet: Vec<u8>) -> u64 {
     IpPacket::parse(&mut packet).unwrap().flow_hash()
 }
 
-#[test]
-fn header_has_these_bytes() {
-    let mut datagram = [0x80, 0, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 2, 0, 7, 0x03, 0x84, 0x45, 0x99];
-    let packet = DataPacket::parse(&mut datagram).unwrap();
-    let header = Header::basic(EpochTag(0xdead_beef), NodeId(258));
-    assert_eq!(packet.header, header);
-    assert_eq!(packet.trail.nodes().collect::<Vec<_>>(), [NodeId(7), NodeId(900)]);
-    assert_eq!(packet.inner, [0x45, 0x99]);
-
-    let mut out = Vec::new();
-    header.encode(packet.trail, NodeId(65535), packet.waypoints, &mut out);
-    assert_eq!(out, [0x80, 0, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 3, 0, 7, 0x03, 0x84, 0xff, 0xff]);
-    assert_eq!(out.len(), Header::size(3));
-    assert!(!neap_core::is_control(&out));
+fn header() -> Header<'static> {
+    let flow = FlowLabel { protocol: FlowProtocol::Tcp, hash: 0xabc };
+    Header { tag: ShortTag(0xbeef), path: PathId::VECTOR.label(), flow, ..Header::plain(NodeId(258)) }
 }
 
 #[test]
-fn a_header_with_waypoints_has_these_bytes() {
-    let (header, mut out) = (Header::basic(EpochTag(0xdead_beef), NodeId(258)), Vec::new());
-    header.encode(Trail::default(), NodeId(7), Waypoints::Chosen(&[LinkId(3), LinkId(256)]), &mut out);
-    assert_eq!(out, [0x82, 0, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 1, 0, 7, 0, 3, 1, 0]);
+fn the_manuals_packet_has_these_bytes_at_each_hop() {
+    let mut first = Vec::new();
+    header().encode(Trail::default(), Slots::Empty(2), &mut first);
+    assert_eq!(first, [0x82, 0x61, 0xbe, 0xef, 0, 0x1f, 1, 2, 1, 0x1a, 0xbc, 0xff, 0xff, 0xff, 0xff]);
+    assert!(first.len() == header().size(2) && !neap_core::is_control(&first));
 
-    let (packet, mut relayed) = (DataPacket::parse(&mut out).unwrap(), Vec::new());
-    let (next, rest) = packet.waypoints.split_first().unwrap();
-    packet.header.encode(packet.trail, NodeId(900), rest, &mut relayed);
-    assert_eq!(next, LinkId(3));
-    assert_eq!(relayed, [0x81, 0, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 2, 0, 7, 0x03, 0x84, 1, 0]);
+    let (packet, mut second) = (DataPacket::parse(&mut first).unwrap(), Vec::new());
+    let (waypoint, rest) = packet.slots.split_first().unwrap();
+    assert_eq!((packet.header, packet.ingress(NodeId(7)), waypoint), (header(), NodeId(7), None));
+    packet.header.encode(packet.trail(NodeId(7)), rest, &mut second);
+    assert_eq!(second, [0x81, 0x61, 0xbe, 0xef, 0, 0x1f, 1, 2, 2, 0x1a, 0xbc, 0, 7, 0xff, 0xff]);
+
+    let packet = DataPacket::parse(&mut second).unwrap();
+    assert_eq!(Vec::from_iter(packet.trail(NodeId(900)).nodes()), [NodeId(7), NodeId(900)]);
 }
 
 #[test]
-fn a_header_with_a_priority_a_path_and_a_stamp_has_these_bytes() {
+fn a_header_with_every_field_has_these_bytes() {
     let (stamp, mut room, mut out) =
         (Stamp { block: BlockId { class: 5, number: 0x123 }, sent: 0xb_0c0d }, [0; Stamp::SIZE], Vec::new());
-    let header = Header {
-        priority: Priority::High,
-        path: PathId::VECTOR.label(),
-        options: stamp.write(&mut room),
-        ..Header::basic(EpochTag(0xdead_beef), NodeId(258))
-    };
-    header.encode(Trail::default(), NodeId(7), Waypoints::NONE, &mut out);
-    assert_eq!(out[..11], [0x80, 0xa1, 0xde, 0xad, 0xbe, 0xef, 1, 2, 1, 0, 7]);
-    assert_eq!(out[11..], [6, 0x15, 0x12, 0x3b, 0x0c, 0x0d, 5]);
-    assert_eq!(out.len(), Header::size(1) + header.options.size());
+    let (options, tenant) = (stamp.write(&mut room), 0x1234.try_into().ok());
+    let header = Header { priority: Priority::High, tos: 0xb9, ttl: 9, tenant, options, ..header() };
+    header.encode(Trail::default(), Slots::Chosen(&[LinkId(3), LinkId(256)]), &mut out);
+    assert_eq!(out[..17], [0x83, 0xe1, 0xbe, 0xef, 0xb9, 0x69, 1, 2, 1, 0x1a, 0xbc, 0, 3, 1, 0, 0x12, 0x34]);
+    assert_eq!(out[17..], [6, 0x15, 0x12, 0x3b, 0x0c, 0x0d, 5]);
+    assert_eq!(out.len(), header.size(2));
 
     out.push(0x45);
     let packet = DataPacket::parse(&mut out).unwrap();
+    assert_eq!(Vec::from_iter(packet.slots.waypoints()), [LinkId(3), LinkId(256)]);
     assert_eq!(
         (packet.header, packet.header.options.stamp(), &*packet.inner),
         (header, Some(stamp), &[0x45][..])
@@ -74,13 +67,58 @@ fn a_header_with_a_priority_a_path_and_a_stamp_has_these_bytes() {
 #[test]
 fn bad_headers_are_refused_by_reason() {
     let refusal = |bytes: &[u8]| DataPacket::parse(&mut bytes.to_vec()).unwrap_err();
-    assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1]), Malformed::Truncated);
-    assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1, 2, 0, 1, 0]), Malformed::Truncated);
-    assert_eq!(refusal(&[0x81, 0, 0, 0, 0, 1, 0, 1, 1, 0, 1, 0]), Malformed::Truncated);
-    assert_eq!(refusal(&[0xc0, 0, 0, 0, 0, 1, 0, 1, 1, 0, 1]), Malformed::Version);
-    assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1, 0, 0x45]), Malformed::NoTrail);
-    assert_eq!(refusal(&[0x80, 0x80, 0, 0, 0, 1, 0, 1, 1, 0, 1, 3, 0x21, 0]), Malformed::Truncated);
-    assert_eq!(refusal(&[0x80, 0x80, 0, 0, 0, 1, 0, 1, 1, 0, 1, 2, 0x22, 0, 0x45]), Malformed::Length);
+    let fixed = |first, second, visited| [first, second, 0, 0, 0, 0, 0, 1, visited, 0, 0];
+    assert_eq!(refusal(&fixed(0x80, 0x60, 1)[..10]), Malformed::Truncated);
+    for (fixed, rest, why) in [
+        (fixed(0x80, 0x60, 2), &[0][..], Malformed::Truncated),
+        (fixed(0x81, 0x60, 1), &[0], Malformed::Truncated),
+        (fixed(0xc0, 0x60, 1), &[], Malformed::Version),
+        (fixed(0x80, 0x40, 1), &[], Malformed::Version),
+        (fixed(0x80, 0x60, 0), &[0x45], Malformed::Version),
+        (fixed(0x80, 0xe0, 1), &[3, 0x21, 0], Malformed::Truncated),
+        (fixed(0x80, 0xe0, 1), &[2, 0x22, 0, 0x45], Malformed::Length),
+    ] {
+        assert_eq!(refusal(&[&fixed, rest].concat()), why, "{fixed:x?}");
+    }
+}
+
+#[test]
+fn a_full_packet_gives_up_only_the_empty_slots_that_a_tunnel_has_no_room_for() {
+    let mut room = [0; Stamp::SIZE];
+    let options = Stamp { block: BlockId { class: 5, number: 0 }, sent: 0 }.write(&mut room);
+    let slots_within = |slots, limit| {
+        let (header, trail) = (Header { options, ..header() }, Trail::default());
+        let packet = Outgoing {
+            header,
+            ingress: NodeId(7),
+            tenancy: Tenancy::NONE,
+            trail,
+            slots,
+            payload: &[0; 1350],
+        };
+        packet.squeezed(limit, NodeId(9)).map(|it| it.slots.len())
+    };
+    // An MTU of 1,420 leaves 1,372 bytes, and two slots are enough for three hops.
+    assert_eq!(
+        [1375, 1372, 1368, 1367].map(|limit| slots_within(Slots::Empty(4), limit)),
+        [Some(3), Some(2), Some(0), None]
+    );
+    assert_eq!(slots_within(Slots::Chosen(&[LinkId(1); 3]), 1372), None);
+}
+
+#[test]
+fn a_mark_in_the_header_reaches_only_a_packet_that_takes_marks() {
+    for (tos, expected) in [(0xb8, 0xb8), (0xb9, 0xbb), (0xba, 0xbb)] {
+        let (mut v4, mut v6) = (udp4(1, 2, 64, 1), udp6(1, 2, 64, 1));
+        (v4[1], v4[10], v4[11], v6[0], v6[1]) = (tos, 0, 0, 0x60 | tos >> 4, tos << 4);
+        [v4[10], v4[11]] = internet_checksum::checksum(&v4[..20]);
+        for bytes in [&mut v4, &mut v6] {
+            let mut packet = IpPacket::parse(bytes).unwrap();
+            packet.catch_up(0, 3);
+            assert_eq!(packet.tos(), expected);
+        }
+        assert_eq!(internet_checksum::checksum(&v4[..20]), [0, 0]);
+    }
 }
 
 #[test]
@@ -133,25 +171,26 @@ fn rate_limit_allows_a_burst_and_then_a_trickle() {
 
 proptest! {
     #[test]
-    fn headers_round_trip(tag: u32, dest: u16, path in vec(any::<u16>(), 1..=255)) {
-        let header = Header::basic(EpochTag(tag), NodeId(dest));
+    fn headers_round_trip(tag: u16, dest: u16, tenant: u16, path in vec(any::<u16>(), 1..=255)) {
+        let header = Header { tag: ShortTag(tag), tenant: tenant.try_into().ok(), ..Header::plain(NodeId(dest)) };
         let mut datagram = Vec::new();
-        for &node in &path {
+        header.encode(Trail::default(), Slots::NONE, &mut datagram);
+        for &sender in &path[..path.len() - 1] {
             let mut before = std::mem::take(&mut datagram);
-            let trail = DataPacket::parse(&mut before).map_or(Trail::default(), |packet| packet.trail);
-            header.encode(trail, NodeId(node), Waypoints::NONE, &mut datagram);
+            header.encode(DataPacket::parse(&mut before).unwrap().trail(NodeId(sender)), Slots::NONE, &mut datagram);
         }
         let packet = DataPacket::parse(&mut datagram).unwrap();
         prop_assert_eq!(packet.header, header);
-        prop_assert!(packet.trail.nodes().map(|node| node.0).eq(path));
+        prop_assert!(packet.trail(NodeId(path[path.len() - 1])).nodes().map(|node| node.0).eq(path));
     }
 
     #[test]
     fn any_datagram_is_refused_or_accounted_for(first in 0x7f_u8..0x88, mut bytes in vec(0_u8..20, 0..60)) {
-        bytes.insert(0, first);
-        let size = bytes.len();
+        bytes.splice(..0, [first, 0x60]);
+        let (size, payload) = (bytes.len(), contents(&mut bytes).map(|(_, payload)| payload.len()));
         if let Ok(packet) = DataPacket::parse(&mut bytes) {
-            prop_assert_eq!(Header::size(packet.trail.len() + packet.waypoints.len()) + packet.inner.len(), size);
+            prop_assert_eq!(payload, Ok(packet.inner.len()));
+            prop_assert_eq!(packet.header.size(usize::from(packet.relays()) + packet.slots.len()) + packet.inner.len(), size);
         }
     }
 
@@ -161,21 +200,19 @@ proptest! {
         let sum = |bytes: &[u8]| (bytes[0] >> 4 == 4).then(|| internet_checksum::checksum(&bytes[..header]));
         if let Ok(mut packet) = IpPacket::parse(&mut bytes) {
             let before = (packet.ttl().saturating_sub(1), packet.flow_hash(), sum(packet.bytes()));
-            packet.lower_ttl();
+            packet.catch_up(1, 0);
             prop_assert_eq!((packet.ttl(), packet.flow_hash(), sum(packet.bytes())), before);
         }
     }
 }
 
 #[test]
-fn padding_reads_as_a_data_packet_for_no_node_with_one_whole_ip_packet() {
+fn padding_has_one_whole_ip_packet_where_data_has() {
     for (asked, length) in [(0, 47), (452, 452), (1331, 1331)] {
         let mut datagram = Vec::new();
         neap_core::wire::Padding { tag: EpochTag(9), sender: NodeId(7), number: 1, length: asked }
             .encode(&mut datagram);
-        let packet = DataPacket::parse(&mut datagram).unwrap();
-        assert_eq!((packet.header.tag, packet.header.dest), (EpochTag(9), NodeId(0)));
-        assert_eq!(packet.trail.nodes().collect::<Vec<_>>(), [NodeId(7)]);
-        assert_eq!(IpPacket::parse(packet.inner).unwrap().bytes().len(), length - Header::size(1));
+        let (_, payload) = contents(&mut datagram).unwrap();
+        assert_eq!(IpPacket::parse(payload).unwrap().bytes().len(), length - 11);
     }
 }

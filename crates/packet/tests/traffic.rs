@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 use common::{udp4, udp6};
 use neap_core::{
-    BlockId, BlockQuery, Detours, EpochTag, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Span, Time,
-    Uncounted,
+    BlockId, BlockQuery, Detours, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Span, Time, Uncounted,
 };
 use neap_packet::{Dissection, FORGET_AFTER, Fate, Header, IpPacket, Recorder, Stamp, Tenancy, Traffic};
 use proptest::collection::vec;
@@ -218,10 +217,7 @@ fn an_egress_owns_up_to_blocks_that_it_has_no_room_for_and_frees_the_room_in_tim
     let (mut host, mut bytes) = (Ingress::new(Traffic::LIMIT, None), packet(1));
     let mut report_on = |host: &mut Ingress, class| {
         let (id, mut room) = (BlockId { class, number: 0 }, [0; Stamp::SIZE]);
-        let header = Header {
-            options: Stamp { block: id, sent: 0 }.write(&mut room),
-            ..Header::basic(EpochTag(1), DEST)
-        };
+        let header = Header { options: Stamp { block: id, sent: 0 }.write(&mut room), ..Header::plain(DEST) };
         host.recorder.count_arrival(
             host.now,
             neap_packet::Arrived {

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use neap_core::{EpochTag, LinkId, NodeId, Span, Table, Time};
-use neap_packet::STALE_AFTER;
+use neap_core::{LinkId, NodeId, Port, Span, Table, Time};
+use neap_packet::{STALE_AFTER, ShortTag};
 
 /// How long packets wait for a node that is restarting. Its keeper waits 3.5 s, and then the routes must come back.
 pub const RESTART_WAIT: Span = Span::secs(4);
@@ -28,19 +28,20 @@ pub struct Awaited {
     pub held: BTreeSet<NodeId>,
     /// The links on which such a node has just begun a new epoch, if they were a good way to it.
     pub back: BTreeSet<LinkId>,
-    /// The epochs that awaited neighbours have just ended, each with its inbound tag and the time of its end here.
-    pub ended: BTreeMap<LinkId, (EpochTag, Time)>,
+    /// The epochs that awaited neighbours have just ended, each with its port and the time of its end here.
+    pub ended: BTreeMap<LinkId, (Port, Time)>,
     /// The tables of the last second, the latest first. A drain turns routes round while packets are under way, and
     /// those go on as they would have.
     pub earlier: Vec<Arc<Table>>,
 }
 
 impl Awaited {
-    /// Whether data that reached this host `at` that time did so in its own epoch, which has ended since. On an interface
+    /// The sender of data that reached this host `at` that time in its own epoch, if that has ended since. On an interface
     /// the goodbye is multicast, so it takes another receive queue than the data before it, and may be read first.
     #[cold]
-    pub(crate) fn came_before_goodbye(&self, link: LinkId, tag: EpochTag, at: Time) -> bool {
-        self.ended.get(&link).is_some_and(|&(inbound, end)| tag == inbound && at <= end)
+    pub(crate) fn sender_before_goodbye(&self, link: LinkId, tag: ShortTag, at: Time) -> Option<NodeId> {
+        let &(port, end) = self.ended.get(&link)?;
+        (tag == port.inbound.into() && at <= end).then_some(port.neighbour)
     }
 
     /// How long a packet may wait for this node. A daemon that has just started may not know whose an address is.
@@ -53,12 +54,17 @@ impl Awaited {
 
 #[cfg(test)]
 mod tests {
+    use neap_core::{Capabilities, EpochTag};
+
     use super::*;
 
     #[test]
     fn an_ended_epoch_admits_only_its_own_data_that_had_arrived_by_then() {
-        let awaited = Awaited { ended: [(LinkId(1), (EpochTag(7), Time(100)))].into(), ..Awaited::default() };
-        let admits = |(link, tag, at)| awaited.came_before_goodbye(LinkId(link), EpochTag(tag), Time(at));
+        let (inbound, outbound) = (EpochTag(7), EpochTag(8));
+        let port = Port { neighbour: NodeId(2), inbound, outbound, capabilities: Capabilities::OURS };
+        let awaited = Awaited { ended: [(LinkId(1), (port, Time(100)))].into(), ..Awaited::default() };
+        let admits =
+            |(link, tag, at)| awaited.sender_before_goodbye(LinkId(link), ShortTag(tag), Time(at)).is_some();
         assert_eq!(
             [(1, 7, 100), (1, 7, 101), (1, 8, 100), (2, 7, 100)].map(admits),
             [true, false, false, false]

@@ -33,8 +33,8 @@ const MOST_SETBACK: Span = Span::millis(250);
 pub enum Source {
     /// An IP packet from the host.
     Host,
-    /// A datagram that a tunnel has admitted.
-    Tunnel,
+    /// A datagram of this neighbour's that a tunnel has admitted.
+    Tunnel(NodeId),
     /// A datagram for this node, which came with the greeting that is about to begin the link's epoch.
     Early(LinkId),
 }

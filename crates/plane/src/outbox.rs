@@ -6,10 +6,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{LinkId, Time};
+use neap_core::{LinkId, Table, Time};
 use neap_packet::bundle::{self, Bundle};
 use neap_packet::path::{MAX_MESSAGE, MAX_SEGMENTS, Run};
-use neap_packet::{DataPacket, IpPacket, ecn, pieces};
+use neap_packet::{DataPacket, contents, ecn, legacy, pieces};
 use neap_tunnel::{self as secure, Lease};
 
 use crate::backend::{Backend, Transmit, count_within};
@@ -208,10 +208,10 @@ impl Outbox {
             if tunnel.is_too_large(size) {
                 self.whole.clear();
                 write(&mut self.whole);
-                let is_copy = DataPacket::parse(&mut self.whole).is_ok_and(|it| it.header.options.is_copy());
+                let is_copy = contents(&mut self.whole).is_ok_and(|(options, _)| options.is_copy());
                 let pieces = tunnel.cut(&self.whole);
                 buffer.append_pieces(tunnel, tos, pieces.clone());
-                if is_copy && tunnel.takes_parity {
+                if is_copy {
                     let parity = pieces::parity(pieces);
                     buffer.append(tunnel, tos & ecn::DSCP, |out| out.extend_from_slice(&parity));
                     bump(&tunnel.meter.unqueued_copy_bytes, parity.len() + tunnel.overhead());
@@ -225,6 +225,16 @@ impl Outbox {
         }
         buffer.volume += taken;
         taken
+    }
+
+    /// The same for a data packet that is written already, which it translates if the neighbour needs that.
+    pub fn push_written(&mut self, table: &Table, tunnel: &Tunnel, datagram: &mut [u8]) -> usize {
+        let tos = ecn::tos(datagram);
+        let Some(port) = table.port(tunnel.link).filter(legacy::is_needed) else {
+            return self.push(tunnel, datagram.len(), tos, |out| out.extend_from_slice(datagram));
+        };
+        let old = legacy::to_old(datagram, table.me(), port.outbound);
+        old.map_or(0, |old| self.push(tunnel, old.len(), tos, |out| out.extend_from_slice(&old)))
     }
 
     fn place(&mut self, tunnel: &Tunnel) -> usize {
@@ -313,7 +323,7 @@ fn can_extend(run: &Run, size: usize) -> bool {
 /// of mixed sizes leave in pairs.
 fn can_lead(run: &Run, buffer: &mut [u8]) -> bool {
     let (first, last) = buffer[run.bytes.start..].split_at_mut(run.bytes.len());
-    let flow = |datagram| IpPacket::parse(DataPacket::parse(datagram).ok()?.inner).ok()?.known_flow();
+    let flow = |datagram| DataPacket::parse(datagram).ok().map(|it| it.header.flow.hash);
     run.datagrams() == 1
         && can_extend(&Run { stride: last.len(), bytes: 0..last.len(), ..*run }, first.len())
         && flow(first).zip(flow(last)).is_some_and(|(first, last)| first != last)
@@ -337,8 +347,6 @@ mod tests {
             last_far_end: None,
             session: Some(Arc::default()),
             limit: None,
-            takes_parity: false,
-            numbers_twins: false,
             copied: 0xff,
             dscp_allowance: Arc::default(),
             meter: Arc::default(),
@@ -387,20 +395,18 @@ mod tests {
 
     #[test]
     fn a_longer_datagram_goes_ahead_only_of_a_lone_one_of_another_flow() {
-        let datagram = |port: u8, size: u8, more_fragments: bool| {
-            let ip = [0x45, 0, 0, size, 0, 0, u8::from(more_fragments) << 5, 0, 64, 17];
-            let mut bytes = [&[0x80, 0, 0, 0, 0, 0, 0, 2, 1, 0, 1][..], &ip, &[0; 10], &[0, port]].concat();
-            bytes.resize(11 + usize::from(size), 0);
+        let datagram = |flow: u8, size: usize| {
+            let mut bytes = vec![0x80, 0x60, 0, 0, 0, 0, 0, 2, 1, 0, flow];
+            bytes.resize(size, 0);
             bytes
         };
         let leads = |before: &[Vec<u8>], last: Vec<u8>| {
             let run = Run { tos: 0, stride: before[0].len(), bytes: 3..3 + before.concat().len() };
             can_lead(&run, &mut [vec![0; 3], before.concat(), last].concat())
         };
-        assert!(leads(&[datagram(1, 60, false)], datagram(2, 90, false)));
-        assert!(!leads(&[datagram(1, 60, false)], datagram(1, 90, false)));
-        assert!(!leads(&[datagram(1, 60, true)], datagram(1, 90, false)));
-        assert!(!leads(&[datagram(1, 60, false), datagram(3, 60, false)], datagram(2, 200, false)));
-        assert!(!leads(&[vec![kind::DATA_PIECE; 60]], datagram(2, 90, false)));
+        assert!(leads(&[datagram(1, 60)], datagram(2, 90)));
+        assert!(!leads(&[datagram(1, 60)], datagram(1, 90)));
+        assert!(!leads(&[datagram(1, 60), datagram(3, 60)], datagram(2, 200)));
+        assert!(!leads(&[vec![kind::DATA_PIECE; 60]], datagram(2, 90)));
     }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use neap_core::{LinkId, Rate, Time, UNHINDERED};
-use neap_packet::{Offer, ecn};
+use neap_packet::Offer;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::backend::Backend;
@@ -130,8 +130,7 @@ impl Pacer {
                     bump(&totals.send_drops, 1);
                     continue;
                 };
-                let taken = outbox
-                    .push(tunnel, datagram.len(), ecn::tos(datagram), |out| out.extend_from_slice(datagram));
+                let taken = outbox.push_written(&snapshot.table, tunnel, datagram);
                 saved += (datagram.len() + tunnel.overhead()).cast_signed() - taken.cast_signed();
             }
             if saved != 0 {

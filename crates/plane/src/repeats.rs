@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use foldhash::quality::FixedState;
 use neap_core::wire::{Packet, Padding};
-use neap_packet::{DataPacket, IpPacket};
+use neap_packet::{IpPacket, contents};
 
 /// The size of a twin's number.
 pub(crate) const NUMBER: usize = 2;
@@ -55,7 +55,7 @@ pub(crate) struct Repeats {
 /// Only what has a time or a count in it is compared. Other datagrams, such as the tests of a path, are alike by design.
 #[inline]
 fn fingerprint(datagram: &mut [u8]) -> Option<u64> {
-    let is_compared = DataPacket::parse(datagram).is_ok_and(|it| it.header.options.stamp().is_some())
+    let is_compared = contents(datagram).is_ok_and(|(options, _)| options.stamp().is_some())
         || Padding::tag_of(datagram).is_some()
         || Packet::begins_with_hello(datagram)
         || Packet::is_numbered_beat(datagram);
@@ -105,7 +105,6 @@ impl Repeats {
 #[inline]
 pub(crate) fn without_number(datagram: &mut [u8]) -> &mut [u8] {
     let end = datagram.len().saturating_sub(NUMBER);
-    let has_number =
-        DataPacket::parse(&mut datagram[..end]).is_ok_and(|it| IpPacket::parse(it.inner).is_ok());
+    let has_number = contents(&mut datagram[..end]).is_ok_and(|(_, inner)| IpPacket::parse(inner).is_ok());
     if has_number { &mut datagram[..end] } else { datagram }
 }

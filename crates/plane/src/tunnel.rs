@@ -49,10 +49,6 @@ pub struct Tunnel {
     pub session: Option<Arc<Session>>,
     /// The path would drop or fragment larger datagrams.
     pub limit: Option<usize>,
-    /// The neighbour takes [parity](pieces::parity) pieces.
-    pub takes_parity: bool,
-    /// On an interface, the neighbour numbers the datagrams that are alike, and reads such numbers.
-    pub numbers_twins: bool,
     /// The bits of a packet's TOS that are copied to the outer header.
     pub copied: u8,
     pub dscp_allowance: Arc<Mutex<DscpAllowance>>,
@@ -69,7 +65,7 @@ impl Tunnel {
 
     /// What the two ends need to find the tunnel's repeats. A session finds them by itself.
     pub(crate) fn repeats(&self) -> Option<&Repeats> {
-        (self.numbers_twins && self.session.is_none()).then_some(&self.fragmenter.repeats)
+        self.session.is_none().then_some(&self.fragmenter.repeats)
     }
 
     /// The longest bundle that may be sent, or zero.

@@ -9,8 +9,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
-use neap_core::{NodeId, Span, Time};
-use neap_packet::{DataPacket, Fate, IpPacket, STALE_AFTER};
+use neap_core::{EpochTag, NodeId, Span, Time};
+use neap_packet::{DataPacket, Fate, IpPacket, STALE_AFTER, contents, legacy};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::backend::Control;
@@ -122,19 +122,20 @@ impl Waiting {
             && (self.is_moving() || self.tried.load(SeqCst) != std::ptr::from_ref(snapshot).addr())
     }
 
-    /// A line has what one ingress takes from one address to another at one node. Ports are left out, as fragments have
-    /// none. TCP has a line to itself, since it stops sending while it waits, and so soon catches up.
-    pub(crate) fn key(&self, source: Source, bytes: &mut [u8], node: Option<NodeId>) -> Key {
-        let (ends, inner) = match source {
-            Source::Host => (None, Some(bytes)),
-            _ => DataPacket::parse(bytes)
-                .map(|it| ((it.trail.nodes().next(), it.header.dest), it.inner))
-                .ok()
-                .unzip(),
-        };
-        let flow = inner.and_then(|inner| IpPacket::parse(inner).ok()).map(|inner| inner.five_tuple());
+    /// A relay has a line for each flow that headers tell apart. At the two ends a line has what goes from one address to
+    /// another, and ports are left out, as fragments have none. There TCP has a line to itself, since it stops sending
+    /// while it waits, and so soon catches up.
+    pub(crate) fn key(&self, me: NodeId, source: Source, bytes: &mut [u8], node: Option<NodeId>) -> Key {
+        if let Source::Tunnel(sender) = source
+            && let Some(packet) = DataPacket::parse(bytes).ok().filter(|it| it.header.dest != me)
+        {
+            let flow = (packet.ingress(sender), packet.header.dest, packet.header.flow.hash);
+            return Key { hosts: self.hasher.hash_one(flow), node };
+        }
+        let inner = if source == Source::Host { bytes } else { contents(bytes).unwrap_or_default().1 };
+        let flow = IpPacket::parse(inner).ok().map(|inner| inner.five_tuple());
         let flow = flow.map(|flow| (flow.addresses, i32::from(flow.protocol) == libc::IPPROTO_TCP));
-        Key { hosts: self.hasher.hash_one((ends, flow)), node }
+        Key { hosts: self.hasher.hash_one((source == Source::Host, flow)), node }
     }
 
     /// Takes a packet that is yet to be tried, if it would overtake others. Says whether it did.
@@ -190,13 +191,22 @@ impl Waiting {
     }
 
     /// Empties the lines. Gives the host's packets and the tunnels' datagrams, each in the order in which they came.
+    /// The datagrams are in the layout of version 0.4.1, which names their senders, and which either version can take over.
     pub fn take_all(&self) -> [Vec<(Time, Vec<u8>)>; 2] {
         let lines = std::mem::take(&mut *self.lock().queue).lines;
         let mut packets: Vec<_> = lines.into_values().flat_map(Line::into_packets).collect();
         packets.sort_by_key(|packet| packet.since);
-        [Source::Host, Source::Tunnel].map(|source| {
-            packets.extract_if(.., |it| it.source == source).map(|it| (it.since, it.bytes)).collect()
-        })
+        let (mut hosts, mut tunnels) = (Vec::new(), Vec::new());
+        for Packet { source, since, mut bytes, .. } in packets {
+            match source {
+                Source::Host => hosts.push((since, bytes)),
+                Source::Tunnel(sender) => {
+                    tunnels.extend(legacy::to_old(&mut bytes, sender, EpochTag(0)).map(|old| (since, old)));
+                }
+                Source::Early(_) => {}
+            }
+        }
+        [hosts, tunnels]
     }
 }
 

@@ -197,7 +197,7 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use neap_core::{Span, Time};
-    use neap_packet::{FlowQueue, IpPacket};
+    use neap_packet::{FlowLabel, FlowProtocol, FlowQueue};
 
     use super::*;
 
@@ -254,7 +254,10 @@ mod tests {
                         ingress,
                         priority(flow.0),
                         length,
-                        &IpPacket::parse(&mut bytes[INNER..]).unwrap(),
+                        FlowLabel {
+                            protocol: if flow.2 { FlowProtocol::Tcp } else { FlowProtocol::Other },
+                            hash: port,
+                        },
                     );
                     queue.push(now, pace, offer, &mut bytes);
                 }

@@ -17,9 +17,16 @@ impl Capabilities {
     pub const GROUPS: Self = Self(0x10);
     /// The node is a leaf, and asks for a group to be proposed.
     pub const LEAF: Self = Self(0x20);
+    /// The node reads the data header that is enough for a relay. Version 0.4.1 does not.
+    pub const RELAY_HEADER: Self = Self(0x80);
     /// All that this version can do.
-    pub const OURS: Self =
-        Self(Self::GROUPS.0 | Self::EXTENDED_HEADER.0 | Self::PARITY.0 | Self::NUMBERED_TWINS.0);
+    pub const OURS: Self = Self(
+        Self::GROUPS.0
+            | Self::EXTENDED_HEADER.0
+            | Self::PARITY.0
+            | Self::NUMBERED_TWINS.0
+            | Self::RELAY_HEADER.0,
+    );
 
     pub const fn has(self, wanted: Self) -> bool {
         self.0 & wanted.0 == wanted.0

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use neap_core::{Arrival, Count, LinkId, Metric, NoTraffic, NodeId, Record, Router, Span, Table, Time};
 use neap_io::memory::Mail;
 use neap_packet::path::Path;
-use neap_packet::{Directory, IpPacket, Outgoing, Output, PrefixTable, Switch, View};
+use neap_packet::{Directory, Header, IpPacket, Options, Outgoing, Output, PrefixTable, Switch, View};
 use neap_plane::{Backend, Control, LinkMeter, Plane, Snapshot, Tunnel, Tunnels};
 
 pub const UDP_PORT: u16 = 5300;
@@ -95,8 +95,6 @@ pub fn tunnel(link: usize, far_end: Path, meter: Arc<LinkMeter>) -> Tunnel {
         dscp_allowance: Arc::default(),
         meter,
         fragmenter: Arc::default(),
-        takes_parity: false,
-        numbers_twins: false,
         no_gso: false.into(),
     }
 }
@@ -139,7 +137,9 @@ pub fn datagram(from: u8, to: u8, payload: &[u8]) -> Vec<u8> {
     struct Encoded(Vec<u8>);
     impl Output for Encoded {
         fn send(&mut self, _: LinkId, packet: &Outgoing<'_>) -> usize {
-            packet.encode(&mut self.0);
+            // Without a stamp, datagrams that are alike are not taken for repeats.
+            Outgoing { header: Header { options: Options::NONE, ..packet.header }, ..*packet }
+                .encode(&mut self.0);
             packet.size()
         }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use neap_judge::Fate;
-use neap_packet::{DataPacket, pieces};
+use neap_packet::{contents, pieces};
 use neap_scenario::{Nanos, SECOND};
 
 use super::findings::Outcome;
@@ -23,7 +23,7 @@ pub struct CopyReader {
 impl CopyReader {
     /// It must see every datagram, since only the first of a packet's pieces has the header.
     pub fn is_copy(&mut self, datagram: &mut [u8]) -> bool {
-        let is_copy = |bytes: &mut [u8]| DataPacket::parse(bytes).is_ok_and(|it| it.header.options.is_copy());
+        let is_copy = |bytes: &mut [u8]| contents(bytes).is_ok_and(|(options, _)| options.is_copy());
         if !pieces::is_piece(datagram) {
             return is_copy(datagram);
         }

@@ -150,8 +150,6 @@ impl Peers {
             mtu_limit: None,
             next_mtu_check: now,
             path_room: None,
-            takes_parity: false,
-            numbers_twins: false,
             copied: 0,
             dscp_allowance: Arc::default(),
             fragmenter: Arc::default(),

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use neap_api::text::Plain;
 use neap_core::wire::Pause;
-use neap_core::{Capabilities, LinkId, Span, Time};
+use neap_core::{LinkId, Span, Time};
 use neap_packet::path::Path;
 use neap_packet::{ecn, kind, sizing};
 use neap_plane::{Echo, Envelope, MarkTests};
@@ -150,10 +150,6 @@ impl Peers {
     /// Settles how a link that has just come up cuts large datagrams, before it carries any data.
     pub fn link_up(&mut self, cx: &Context, now: Time, link: LinkId) {
         let peer = &mut self.peers[link.index()];
-        let has = |wanted| cx.router.table().port(link).is_some_and(|it| it.capabilities.has(wanted));
-        let told = (has(Capabilities::PARITY), has(Capabilities::NUMBERED_TWINS));
-        self.changed |= (peer.takes_parity, peer.numbers_twins) != told;
-        (peer.takes_parity, peer.numbers_twins) = told;
         self.changed |= peer.ask_for_room(now, &cx.plane, Span::ZERO);
     }
 

@@ -57,10 +57,6 @@ pub struct Peer {
     pub next_mtu_check: Time,
     /// What the kernel last said of an encrypted tunnel's path, whatever the size of its datagrams.
     pub(super) path_room: Option<PathRoom>,
-    /// As [`Tunnel::takes_parity`].
-    pub(super) takes_parity: bool,
-    /// As [`Tunnel::numbers_twins`].
-    pub(super) numbers_twins: bool,
     /// The bits of the TOS that its data takes outward.
     pub copied: u8,
     pub dscp_allowance: Arc<Mutex<DscpAllowance>>,
@@ -121,8 +117,6 @@ impl Peer {
             last_far_end,
             session,
             limit,
-            takes_parity: self.takes_parity,
-            numbers_twins: self.numbers_twins,
             copied: self.copied,
             dscp_allowance: self.dscp_allowance.clone(),
             meter,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use neap_core::{Cause, DownReason, EpochTag, LinkId, Metric, NodeId, Span, Table, Time};
+use neap_core::{Cause, DownReason, LinkId, Metric, NodeId, Port, Span, Table, Time};
 use neap_packet::STALE_AFTER;
 use neap_plane::{Awaited, RESTART_WAIT};
 
@@ -66,7 +66,7 @@ pub struct Restarts {
     pub pauses: Pauses,
     returns: Returns,
     /// As [`Awaited::ended`]. Each is kept until all its data would be dropped for its age.
-    ended: BTreeMap<LinkId, (EpochTag, Time)>,
+    ended: BTreeMap<LinkId, (Port, Time)>,
     /// As [`Awaited::earlier`], each with the time at which it was last seen in use.
     tables: VecDeque<(Time, Arc<Table>)>,
     next_check: Time,
@@ -123,7 +123,7 @@ impl Restarts {
             self.returns.left(now, neighbour);
             // The core has forgotten the epoch, but the table that was last published still has it.
             if let Some(port) = cx.plane.snapshot.load().table.port(link) {
-                self.ended.insert(link, (port.inbound, now));
+                self.ended.insert(link, (port, now));
             }
         }
         self.pauses.link_down(now, link, neighbour);

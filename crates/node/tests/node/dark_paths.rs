@@ -47,12 +47,12 @@ fn is_data_for_3(datagram: &Datagram) -> bool {
     DataPacket::parse(&mut datagram.bytes.clone()).is_ok_and(|packet| packet.header.dest.0 == 3)
 }
 
-/// Does to the header what a relay of version 0.3.0 does.
+/// Takes off the label, the priority and the options, as a relay of 0.3.0 does that is left behind one of 0.4.1.
 pub fn strip_label(datagram: &mut Datagram) {
     if let Ok(packet) = DataPacket::parse(&mut datagram.bytes.clone()) {
         let end = datagram.bytes.len() - packet.inner.len();
         datagram.bytes.drain(end - packet.header.options.size()..end);
-        datagram.bytes[1] = 0;
+        (datagram.bytes[1], datagram.bytes[5]) = (0x60, datagram.bytes[5] & 0x3f);
     }
 }
 
@@ -169,7 +169,7 @@ fn thin_flow_among_many() -> (Network, StreamId, StreamId) {
 fn a_thin_flow_whose_one_size_is_dropped_leaves_by_itself() {
     let (mut network, thin, other) = thin_flow_among_many();
     // Padding passes, so the tunnel's own checks cannot find the fault first.
-    network.wire(1, 2).drop_if(|it| is_data_for_3(it) && it.bytes.len() == 17 + 28 + 500);
+    network.wire(1, 2).drop_if(|it| is_data_for_3(it) && it.bytes.len() == 25 + 28 + 500);
     network.run_for(MINUTE);
     assert_repaired(&network, thin);
     assert!(network[other].longest_wait() < Span::millis(1));

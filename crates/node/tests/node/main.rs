@@ -12,6 +12,7 @@ mod drain_checks;
 mod drains;
 mod gates;
 mod gateways;
+mod header;
 mod heirs;
 mod hints;
 mod hubs;

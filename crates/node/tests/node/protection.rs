@@ -9,7 +9,6 @@ use std::rc::Rc;
 use neap_api::control::metrics;
 use neap_cli::tables;
 use neap_core::Span;
-use neap_core::wire::{Capabilities, Packet};
 use neap_io::memory::Datagram;
 use neap_packet::{DataPacket, Sequence};
 use rand::{RngExt, SeedableRng};
@@ -59,19 +58,6 @@ fn cut(network: &mut Network, a: usize, b: usize, is_cut: bool) {
 
 fn sequence(datagram: &Datagram) -> Option<Sequence> {
     DataPacket::parse(&mut datagram.bytes.clone()).ok()?.header.options.sequence()
-}
-
-/// From its next greeting on, the node's neighbours take it for one of version 0.3.0.
-fn make_old(network: &mut Network, node: usize, neighbours: &[usize]) {
-    for &neighbour in neighbours {
-        network.wire(node, neighbour).alter(|datagram| {
-            if let Ok(mut packet @ Packet { greeting: Some(_), .. }) = Packet::decode(&datagram.bytes.clone())
-            {
-                packet.greeting.iter_mut().for_each(|it| it.capabilities = Capabilities::NONE);
-                packet.encode(&mut datagram.bytes);
-            }
-        });
-    }
 }
 
 #[test]
@@ -238,14 +224,14 @@ fn a_crashed_egress_delivers_nothing_again_and_is_soon_protected() {
 fn a_path_that_comes_to_cross_an_old_relay_delivers_everything_once() {
     for relay in [2, 3] {
         let (mut network, stream) = start(build(4, &DIAMOND), 4, 100);
-        make_old(&mut network, relay, &[1, 4]);
+        network.make_old(relay, &[1, 4]);
         network.restart(relay);
         network.run_for(Span::secs(15));
         assert_eq!(network.lost(&[stream]), 0);
     }
-    // The originals fall back on the old node 5, while their copies are under way. Later ones cross it without copies.
+    // The originals fall back on the old node 5, while their copies are under way.
     let mut network = build(5, &[&DIAMOND[..], &[(2, 5, 2), (5, 4, 2)]].concat());
-    make_old(&mut network, 5, &[2, 4]);
+    network.make_old(5, &[2, 4]);
     let (mut network, stream) = start(network, 4, 100);
     // Both arrive for only a round trip, which must have enough packets to count.
     network[stream].every = Span(250);
@@ -261,7 +247,7 @@ fn a_path_that_comes_to_cross_an_old_relay_delivers_everything_once() {
 #[test]
 fn an_egress_that_is_rolled_back_loses_only_what_was_under_way() {
     let (mut network, stream) = start(build(4, &DIAMOND), 4, 100);
-    make_old(&mut network, 4, &[2, 3]);
+    network.make_old(4, &[2, 3]);
     network.stop(4);
     network.run_for(Span::secs(1));
     network.start(4);
@@ -308,7 +294,7 @@ fn random_faults_deliver_nothing_twice_and_leave_no_flow_dark() {
         let pairs = [(1, 2), (2, 4), (1, 3), (3, 4), (2, 5), (5, 4), (2, 3)];
         let tunnels = pairs.map(|(a, b)| (a, b, rng.random_range(1..if a == 1 { 120 } else { 8 })));
         let mut network = build(5, &tunnels);
-        make_old(&mut network, 5, &[2, 4]);
+        network.make_old(5, &[2, 4]);
         network.start_all();
         let streams = network.streams_between(1, 4);
         streams.iter().for_each(|&it| network[it].every = Span::millis(10));

@@ -33,8 +33,9 @@ fn network(tunnels: &[(usize, usize, u64)], gateways: [usize; 2], leaves: &[usiz
     network
 }
 
+/// The ingress of a data packet, which is 0 on its first hop, where the header does not name it.
 pub fn ingress(datagram: &Datagram) -> Option<u16> {
-    DataPacket::parse(&mut datagram.bytes.clone()).ok()?.trail.nodes().next().map(|node| node.0)
+    Some(DataPacket::parse(&mut datagram.bytes.clone()).ok()?.ingress(neap_core::NodeId(0)).0)
 }
 
 fn drop_all_data(network: &mut Network, from: usize, to: usize) {
@@ -296,8 +297,11 @@ fn answers_leave_a_gateway_whose_path_drops_them_for_good() {
         let calling = &mut network[calls];
         (calling.source, calling.first_source_port) = (HOST.parse().unwrap(), first_port);
         (calling.every, calling.is_answered) = (Span::millis(200), true);
-        let is_answer = |it: &Datagram| ingress(it) == Some(1) && (700..800).contains(&it.bytes.len());
-        [(2, 3), (1, 4)].into_iter().for_each(|(from, to)| network.wire(from, to).drop_if(is_answer));
+        for (from, to, named) in [(2, 3, 1), (1, 4, 0)] {
+            network
+                .wire(from, to)
+                .drop_if(move |it| ingress(it) == Some(named) && (700..800).contains(&it.bytes.len()));
+        }
         network.run_for(REPAIR * 2);
         network.wire(1, 4).filtered
     };
@@ -316,7 +320,7 @@ fn astray_answers(first_port: u16, call_length: usize) -> usize {
     let calling = &mut network[calls];
     (calling.source, calling.first_source_port) = (HOST.parse().unwrap(), first_port);
     (calling.call_length, calling.is_answered) = (call_length, true);
-    network.wire(1, 4).drop_if(|it| ingress(it) == Some(1) && (700..800).contains(&it.bytes.len()));
+    network.wire(1, 4).drop_if(|it| ingress(it) == Some(0) && (700..800).contains(&it.bytes.len()));
     network.run_for(REPAIR);
     network.wire(2, 1).drop_if(|it| ingress(it) == Some(3) && it.bytes.len() > 700);
     network.run_for(REPAIR);

@@ -13,7 +13,6 @@ use std::rc::Rc;
 
 use neap_api::control::sla::{Query, Reason, Row, Sla};
 use neap_api::control::{Answer, Request};
-use neap_core::wire::{Capabilities, Packet};
 use neap_core::{Span, Time};
 use neap_io::memory::Datagram;
 use neap_packet::DataPacket;
@@ -87,18 +86,7 @@ fn finish(network: &mut Network, game: StreamId) -> (Row, Vec<Reason>) {
 }
 
 fn is_data(datagram: &Datagram) -> bool {
-    DataPacket::parse(&mut datagram.bytes.clone()).is_ok()
-}
-
-/// Takes a capability out of a greeting.
-fn lack(capability: Capabilities, datagram: &mut Datagram) {
-    let bytes = datagram.bytes.clone();
-    if let Ok(mut packet) = Packet::decode(&bytes)
-        && let Some(greeting) = &mut packet.greeting
-    {
-        greeting.capabilities.0 &= !capability.0;
-        packet.encode(&mut datagram.bytes);
-    }
+    neap_packet::contents(&mut datagram.bytes.clone()).is_ok()
 }
 
 fn cut_for(network: &mut Network, span: Span) {

@@ -66,7 +66,7 @@ impl Inbound {
         let session =
             sessions.entry(key).or_insert(Session { request, used: now, window: Window::default() });
         session.used = now;
-        Some(Report { request, session: key.1, outcome: session.window.settle(now), takes_unchecked: true })
+        Some(Report { request, session: key.1, outcome: session.window.settle(now) })
     }
 
     pub fn admit(

@@ -60,8 +60,6 @@ struct Session {
     id: u32,
     next_number: u32,
     ends: Time,
-    /// As in the [`Report`].
-    takes_unchecked: bool,
     /// As it was last reported.
     outcome: Outcome,
 }
@@ -85,9 +83,8 @@ impl Sender {
         (self.request, self.next_request, self.session) = (None, Time(0), None);
     }
 
-    fn take_report(&mut self, Report { session: id, outcome, takes_unchecked, .. }: Report) {
-        let new =
-            Session { id, next_number: 0, ends: self.used, takes_unchecked, outcome: Outcome::default() };
+    fn take_report(&mut self, Report { session: id, outcome, .. }: Report) {
+        let new = Session { id, next_number: 0, ends: self.used, outcome: Outcome::default() };
         let session = self.session.get_or_insert(new);
         if session.id != id {
             return self.end_session();
@@ -124,13 +121,8 @@ pub(crate) struct Outbound {
 
 impl Outbound {
     /// Gives the request that the next packet is to carry, if one is due. Also gives the packet a number, if there is a
-    /// session and it `wants_copy`, given whether the egress takes unchecked packets.
-    pub fn next(
-        &self,
-        now: Time,
-        key: Key,
-        wants_copy: impl FnOnce(bool) -> bool,
-    ) -> (Option<u32>, Option<Sequence>) {
+    /// session and it `wants_copy`.
+    pub fn next(&self, now: Time, key: Key, wants_copy: bool) -> (Option<u32>, Option<Sequence>) {
         let mut shard = self.shards.of(key.0);
         let sender = shard.senders.entry(key).or_default();
         sender.used = now;
@@ -142,7 +134,7 @@ impl Outbound {
             sender.session.iter_mut().for_each(|it| it.ends = it.ends.min(now + LEASE));
             *sender.request.get_or_insert_with(|| self.shards.new_id())
         });
-        let sequence = sender.session.as_mut().filter(|it| wants_copy(it.takes_unchecked)).map(|session| {
+        let sequence = sender.session.as_mut().filter(|_| wants_copy).map(|session| {
             session.next_number += 1;
             Sequence { session: session.id, number: session.next_number - 1, is_copy: false }
         });

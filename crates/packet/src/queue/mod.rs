@@ -28,7 +28,6 @@ pub use self::policy::{Allotment, Demand, allot};
 pub use self::subqueue::{LONGEST_WAIT, STALE_AFTER};
 use self::tenant::TenantQueue;
 use self::weights::Weights;
-use crate::fragments::Fragments;
 
 /// A queue that has emptied asks to be served once more, this much later. So it notices a stall of the host even
 /// when the packets that the stall holds up are still in the kernel.
@@ -45,7 +44,6 @@ pub struct FlowQueue {
     tenants: Weights,
     dropped: ByPriority<Count>,
     copies: Copies,
-    fragments: Fragments,
     credit: Credit,
     /// When the queue was to be served next.
     due: Time,
@@ -67,7 +65,6 @@ impl FlowQueue {
             tenants: Weights::new(overhead),
             dropped: ByPriority::default(),
             copies: Copies::new(overhead),
-            fragments: Fragments::new(),
             credit: Credit::NEW,
             due: Time::NEVER,
             census: now,
@@ -111,7 +108,7 @@ impl FlowQueue {
     /// Counts a packet that does not wait here, since the pace is [`UNHINDERED`].
     pub fn count(&mut self, now: Time, rate: Rate, offer: Offer) {
         if !offer.is_copy {
-            self.note(now, rate, offer.place(&self.fragments));
+            self.note(now, rate, offer);
         }
     }
 
@@ -135,7 +132,7 @@ impl FlowQueue {
         if offer.is_copy {
             return self.copies.push(now, rate, datagram);
         }
-        let (offer, waiting) = (offer.place(&self.fragments), self.tenants.waiting());
+        let waiting = self.tenants.waiting();
         let (position, ingress) = self.note(now, rate, offer);
         let queue = self.tenants.queue_at(position);
         let part = if waiting > DEEP_TENANTS {

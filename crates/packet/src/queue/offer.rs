@@ -1,22 +1,19 @@
-//! What a queue needs to know of a packet. Any thread may work it out, before it takes the queue's lock.
+//! What a queue needs to know of a packet, all of which its header tells. Any thread may work it out, before it takes
+//! the queue's lock.
 
 use neap_core::{NodeId, Priority};
+use neap_header::{FlowLabel, FlowProtocol};
 
-use crate::IpPacket;
-use crate::dissect::Dissection;
-use crate::fragments::{Fragment, Fragments};
 use crate::tenant::Tenancy;
 
-/// A sender's subqueues for TCP, and as many for the rest, so that a game never shares one with a TCP download. In an
-/// overload, flows that share a subqueue fare unequally, so there are enough for a crowd.
-const SUBQUEUES: u16 = 8192;
-
+/// A sender has as many subqueues for TCP as flows have hashes, and as many again for the rest, so that a game never
+/// shares one with a TCP download.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct SubqueueId(u16);
 
 impl SubqueueId {
     pub fn is_tcp(self) -> bool {
-        self.0 < SUBQUEUES
+        self.0 < FlowLabel::HASHES
     }
 }
 
@@ -28,43 +25,24 @@ pub struct Offer {
     pub(super) id: SubqueueId,
     /// The datagram's length.
     pub(super) length: usize,
-    /// The packet by itself shows that its flow is TCP or QUIC.
-    pub(super) elastic: bool,
-    /// The first byte of a UDP payload that is as long as QUIC's full ones.
-    pub(super) first_byte: Option<u8>,
+    pub(super) is_quic: bool,
     /// It is the copy of a protected packet.
     pub is_copy: bool,
-    fragments: [Option<Fragment>; 2],
 }
 
 impl Offer {
-    /// For a datagram of this length around `packet`, which came into the network at `ingress`.
-    pub fn new(ingress: NodeId, priority: Priority, length: usize, packet: &IpPacket<'_>) -> Self {
-        let packet = Dissection::of(packet);
-        // The low bits chose the path, so the flows on one tunnel may all have the same.
-        let hash = (packet.hash() >> 32) as u16 % SUBQUEUES;
-        Self {
-            tenancy: Tenancy::NONE,
-            ingress,
-            priority,
-            id: SubqueueId(hash + if packet.is_tcp() { 0 } else { SUBQUEUES }),
-            length,
-            elastic: packet.is_elastic(),
-            first_byte: packet.first_byte_if_full(),
-            is_copy: false,
-            fragments: packet.fragments(),
-        }
+    /// For a datagram of this length, which came into the network at `ingress`.
+    #[inline]
+    pub fn new(ingress: NodeId, priority: Priority, length: usize, flow: FlowLabel) -> Self {
+        let first = if flow.protocol == FlowProtocol::Tcp { 0 } else { FlowLabel::HASHES };
+        let (id, is_quic) =
+            (SubqueueId(first + flow.hash % FlowLabel::HASHES), flow.protocol == FlowProtocol::Quic);
+        Self { tenancy: Tenancy::NONE, ingress, priority, id, length, is_quic, is_copy: false }
     }
 
     /// Makes it a tenant's. The tenant takes the place of the sender, so all its flows take turns as equals.
     #[inline]
     pub fn of(self, tenancy: Tenancy) -> Self {
         Self { tenancy, ingress: if tenancy.is_none() { self.ingress } else { NodeId(0) }, ..self }
-    }
-
-    /// Puts a later fragment, which has no ports, in the subqueue of its datagram's first.
-    pub(super) fn place(self, fragments: &Fragments) -> Self {
-        let id = SubqueueId(fragments.share(self.fragments, self.id.0.into()) as u16);
-        Self { id, ..self }
     }
 }

@@ -4,7 +4,7 @@ use neap_core::{Count, Time};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::{DataPacket, IpPacket};
+use crate::ecn;
 
 /// What a waiting packet is taken to cost in memory at the least.
 const BUFFER_BYTES: usize = 500;
@@ -116,8 +116,7 @@ impl Store {
 
     /// Says whether the packet's sender understands the mark.
     pub fn mark_congested(&mut self, slot: usize) -> bool {
-        let packet = DataPacket::parse(&mut self.slots[slot].datagram);
-        packet.and_then(|packet| IpPacket::parse(packet.inner)).is_ok_and(|mut ip| ip.mark_congested())
+        ecn::mark_congested(&mut self.slots[slot].datagram)
     }
 
     pub fn count_drop(&mut self, size: usize) {

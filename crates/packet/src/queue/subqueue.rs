@@ -20,21 +20,6 @@ pub const LONGEST_WAIT: Span = Span::millis(30);
 const BURST_LASTS: Span = Span::secs(1);
 /// Data that waited this long sat out a pause, and the epoch that it came in is probably over.
 pub const STALE_AFTER: Span = Span::secs(1);
-/// A subqueue is QUIC's once the first bytes of so many full packets have turned between rising and falling so often.
-/// Scrambled ones turn two times in three, and a counter only where it wraps.
-const QUIC_RUN: u8 = 24;
-const QUIC_TURNS: u8 = 10;
-
-/// What the first bytes of a flow's full packets have shown.
-#[derive(Default)]
-struct FirstBytes {
-    last: u8,
-    was_falling: bool,
-    /// How many there are in the present run, and how many of those were turns.
-    count: u8,
-    turns: u8,
-    are_scrambled: bool,
-}
 
 #[derive(Default)]
 pub(super) struct Subqueue {
@@ -45,7 +30,6 @@ pub(super) struct Subqueue {
     /// When it joined the end of the old subqueues.
     pub queued: Time,
     pub elastic: bool,
-    first_bytes: FirstBytes,
     /// Since when every packet has waited longer than [`TARGET`].
     standing: Option<Time>,
     signals: u32,
@@ -59,27 +43,8 @@ impl Subqueue {
     /// Counts a packet, and says whether it is bulk, given `all` the bytes that the queue was lately offered.
     pub fn offered(&mut self, packet: Offer, size: usize, all: f64) -> bool {
         self.recent += size as u64;
-        self.elastic = packet.id.is_tcp() || self.looks_like_quic(packet) && (self.bulk || !self.is_sparse());
+        self.elastic = packet.id.is_tcp() || packet.is_quic && (self.bulk || !self.is_sparse());
         self.elastic && self.bulk || self.takes_much_of(all)
-    }
-
-    /// The queue may have missed the handshake. After that, all that shows is a first byte whose top bit is clear and
-    /// whose low bits are scrambled (RFC 9001, 5.4): neither a constant nor a counter.
-    fn looks_like_quic(&mut self, packet: Offer) -> bool {
-        let seen = &mut self.first_bytes;
-        match packet.first_byte {
-            Some(0x80..) => *seen = FirstBytes::default(),
-            Some(first) if !seen.are_scrambled => {
-                let is_falling = first < std::mem::replace(&mut seen.last, first);
-                seen.turns += u8::from(is_falling != std::mem::replace(&mut seen.was_falling, is_falling));
-                seen.count += 1;
-                if seen.count == QUIC_RUN {
-                    (seen.are_scrambled, seen.count, seen.turns) = (seen.turns >= QUIC_TURNS, 0, 0);
-                }
-            }
-            _ => {}
-        }
-        seen.are_scrambled || packet.elastic
     }
 
     /// Whether it has sent only a few packets since the last census.

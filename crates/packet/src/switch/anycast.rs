@@ -4,8 +4,9 @@ use std::net::IpAddr;
 
 use neap_core::{NodeId, Span, Time};
 
+use super::Switch;
 use super::protect::tell;
-use super::{Output, Switch};
+use crate::outgoing::Output;
 use crate::protection::Carried;
 use crate::traffic::{Answer, Question};
 use crate::view::View;

@@ -1,5 +1,6 @@
 //! One thread's way to check packets against the tenants in force. It takes no lock.
 
+use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use super::definition::Tenancy;
@@ -28,7 +29,13 @@ impl Checker {
         Self { edition, rules, tally, verdicts: None }
     }
 
-    /// Whose a packet is that this node relays. One that its tenants would refuse is nobody's.
+    /// The tenant that has this number in a header.
+    pub fn numbered(&mut self, tenants: &Tenants, number: NonZeroU16) -> Tenancy {
+        self.refresh(tenants);
+        self.rules.numbered(number)
+    }
+
+    /// Whose a packet is whose header cannot tell. One that its tenants would refuse is nobody's.
     #[inline(always)]
     pub fn whose(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Tenancy {
         if tenants.is_empty() { Tenancy::NONE } else { self.judge(tenants, packet).unwrap_or(Tenancy::NONE) }

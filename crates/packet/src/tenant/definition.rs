@@ -1,6 +1,7 @@
 //! A tenant as it is configured.
 
 use std::hash::BuildHasher;
+use std::num::NonZeroU16;
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
@@ -41,11 +42,13 @@ pub struct Tenancy {
     pub(crate) weight: u16,
     /// Its position among the tenants in force.
     pub(super) position: u16,
+    /// What stands for it in a header.
+    pub(crate) number: Option<NonZeroU16>,
 }
 
 impl Tenancy {
     /// That of all packets which belong to no tenant.
-    pub const NONE: Self = Self { key: 0, weight: 1, position: u16::MAX };
+    pub const NONE: Self = Self { key: 0, weight: 1, position: u16::MAX, number: None };
 
     #[inline]
     pub(crate) fn is_none(self) -> bool {

@@ -5,6 +5,7 @@
 
 mod checker;
 mod definition;
+mod numbers;
 mod own_errors;
 mod registry;
 mod rules;

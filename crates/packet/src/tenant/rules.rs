@@ -1,8 +1,10 @@
 //! Decides whether a packet may pass, and whose it is. The answer depends on nothing but the tenants and the packet.
 
 use std::net::IpAddr;
+use std::num::NonZeroU16;
 
 use super::definition::{Tenancy, Tenant, name_key};
+use super::numbers::Numbers;
 use crate::dissect::{Vni, vni_of};
 use crate::filter::is_default;
 use crate::icmp;
@@ -69,6 +71,7 @@ struct Reach {
 pub struct TenantRules {
     tenants: Vec<Tenant>,
     tenancies: Vec<Tenancy>,
+    numbers: Numbers,
     reaches: Vec<Reach>,
     addresses: Owners,
     vnis: Owners,
@@ -81,8 +84,13 @@ impl TenantRules {
             let named: Vec<_> = may_reach.iter().copied().filter(|&it| !is_default(it)).collect();
             Reach { all: Ranges::of_prefixes(may_reach), named: Ranges::of_prefixes(&named) }
         };
-        let tenancy =
-            |(it, position): (&Tenant, _)| Tenancy { key: name_key(&it.name), weight: it.weight, position };
+        let numbers = Numbers::new(tenants);
+        let tenancy = |(it, position): (&Tenant, u16)| Tenancy {
+            key: name_key(&it.name),
+            weight: it.weight,
+            position,
+            number: numbers.of(position.into()),
+        };
         let digest = |it: &Tenant| {
             let Reach { all, named } = reach(it);
             let sets = [Ranges::of_prefixes(&it.prefixes), Ranges::of(&it.vnis), all, named];
@@ -92,6 +100,7 @@ impl TenantRules {
         Self {
             tenants: tenants.to_vec(),
             tenancies: tenants.iter().zip(0..).map(tenancy).collect(),
+            numbers,
             reaches: tenants.iter().map(reach).collect(),
             addresses: Owners::new(tenants.iter().map(|it| Ranges::of_prefixes(&it.prefixes))),
             vnis: Owners::new(tenants.iter().map(|it| Ranges::of(&it.vnis))),
@@ -111,6 +120,11 @@ impl TenantRules {
     #[inline]
     pub fn tenancy(&self, tenant: Option<usize>) -> Tenancy {
         tenant.and_then(|it| self.tenancies.get(it)).map_or(Tenancy::NONE, |&it| it)
+    }
+
+    /// The tenant that has this number in a header.
+    pub(super) fn numbered(&self, number: NonZeroU16) -> Tenancy {
+        self.tenancy(self.numbers.tenant(number))
     }
 
     pub fn owner(&self, address: IpAddr) -> Option<usize> {

@@ -16,7 +16,7 @@ mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU16, NonZeroU64};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -36,6 +36,7 @@ use self::table::{Entry, Key, RateTable, Writer, drain};
 use crate::anycast::Anycast;
 use crate::blocks::{Blocks, Tally};
 use crate::class::Classifier;
+use crate::flow_label::FlowLabeller;
 use crate::fragments::Fragments;
 use crate::ip::{FIN, RST, SYN, Turned};
 use crate::streams::{Counter, Ends};
@@ -70,8 +71,9 @@ pub struct Traffic {
     pub sessions: Sessions,
     flows: Arc<RateTable<FlowKey, FlowHeaders>>,
     senders: Arc<RateTable<SenderKey>>,
-    /// Where first fragments leave their flows, their anycast connections, and whether they went to a standby.
+    /// Where first fragments leave their flows, their labels, their anycast connections, and whether they went to a standby.
     fragments: Fragments,
+    label_fragments: Fragments,
     connection_fragments: Fragments,
     standby_fragments: Fragments,
     diverted: Diverted,
@@ -146,6 +148,7 @@ impl Traffic {
             flows: RateTable::new(limit).into(),
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
+            label_fragments: Fragments::new(),
             connection_fragments: Fragments::new(),
             standby_fragments: Fragments::new(),
             diverted: Diverted::new(limit * Self::CONNECTIONS_PER_FLOW, mirror),
@@ -309,6 +312,7 @@ pub struct Recorder {
     traffic: Arc<Traffic>,
     classifier: Classifier,
     checker: Checker,
+    labeller: FlowLabeller,
     flows: Writer<FlowKey, FlowHeaders>,
     senders: Writer<SenderKey>,
     sent: Counter,
@@ -346,6 +350,7 @@ impl Recorder {
         Self {
             classifier: Classifier::new(&traffic.classes),
             checker: Checker::new(&traffic.tenants),
+            labeller: FlowLabeller::default(),
             sent: Counter::new(traffic.ends.sent.clone()),
             arrived: Counter::new(traffic.ends.arrived.clone()),
             blocks: Tally::default(),
@@ -452,6 +457,18 @@ impl Recorder {
         if !self.traffic.tenants.is_empty() {
             self.traffic.tenants.seen.note(packet.view());
         }
+    }
+
+    /// The tenant that has this number in a header, if this node knows one.
+    #[inline(always)]
+    pub(crate) fn tenancy(&mut self, number: Option<NonZeroU16>) -> Tenancy {
+        number.map_or(Tenancy::NONE, |number| self.checker.numbered(&self.traffic.tenants, number))
+    }
+
+    /// What a packet's header is to say of its flow.
+    #[inline(always)]
+    pub(crate) fn label_flow(&mut self, packet: &Dissection<'_>) -> neap_header::FlowLabel {
+        self.labeller.label(&self.traffic.label_fragments, packet)
     }
 
     /// Counts a tenant's packet that has entered the overlay here.

@@ -9,11 +9,17 @@ mod mesh;
 
 use std::sync::{Arc, LazyLock};
 
-use neap_packet::Traffic;
+use neap_core::EpochTag;
+use neap_packet::{Switch, Traffic, legacy};
 
 static TRAFFIC: LazyLock<Arc<Traffic>> = LazyLock::new(|| Traffic::with_limit(64).into());
 
 libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
     mesh::RING.follow(datagram.to_vec(), &TRAFFIC);
+    // What is translated from the layout of version 0.4.1 must be readable, and have a way back.
+    if let Some((sender, mut translated)) = Switch::new(TRAFFIC.clone()).translate_old(&mut datagram.to_vec()) {
+        assert!(legacy::to_old(&mut translated, sender, EpochTag(1)).is_some());
+        mesh::RING.follow(translated, &TRAFFIC);
+    }
     assert!(TRAFFIC.sizes().0.max(TRAFFIC.sizes().1) <= 72);
 });

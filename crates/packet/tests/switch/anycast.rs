@@ -148,8 +148,8 @@ impl Ingress {
             let (tag, inner) =
                 (view.table.port(LinkId(0)).unwrap().inbound.0, packet(server, host, 6, &header));
             let (mut datagram, mut seen) = (datagram(tag, 1, &[node as u8], &inner), Seen::default());
-            let packet = Switch::admit(view, LinkId(0), &mut datagram).unwrap();
-            assert_eq!(self.switch.transit(self.now, view, packet, &mut seen), Fate::Delivered);
+            let (_, packet) = Switch::admit(view, LinkId(0), &mut datagram).unwrap();
+            assert_eq!(self.switch.transit(self.now, view, NodeId(node), packet, &mut seen), Fate::Delivered);
             !seen.0.is_empty()
         });
         assert_eq!(v4, v6);

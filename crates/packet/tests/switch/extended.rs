@@ -1,4 +1,4 @@
-//! What relays and the egress do with a header's priority, path label and options.
+//! What relays and the egress do with a header's path label and options.
 
 use std::sync::Arc;
 
@@ -8,17 +8,19 @@ use crate::common::udp4;
 use crate::mesh::Mesh;
 
 const CHAIN: [(usize, usize); 3] = [(1, 2), (2, 3), (3, 4)];
-/// Low priority, path 5, and options.
-const SECOND: u8 = 0xc5;
+/// Path 5, and options.
+const SECOND: u8 = 0xe5;
 const UNKNOWN: [u8; 4] = [3, 0x72, 8, 9];
 const CRITICAL: [u8; 4] = [3, 0xf2, 8, 9];
 
 /// For each node that a packet from 1 to 4 reaches: the header's second byte, its options, and the packet's fate.
 fn journey(mesh: &Mesh, options: impl AsRef<[u8]>) -> Vec<(u8, Vec<u8>, Fate)> {
     let inner = udp4(1, 4, 64, 9);
-    let datagram = [&[0x80, SECOND, 0, 0, 0, 0, 0, 4, 1, 0, 1][..], options.as_ref(), &inner].concat();
+    let datagram =
+        [&[0x82, SECOND, 0, 0, 0, 0x9f, 0, 4, 1, 0, 0, 255, 255, 255, 255][..], options.as_ref(), &inner]
+            .concat();
     let hops = mesh.follow(datagram, &Arc::default()).into_iter();
-    hops.map(|(node, it, fate)| (it[1], it[7 + 2 * node..it.len() - inner.len()].to_vec(), fate)).collect()
+    hops.map(|(_, it, fate)| (it[1], it[15..it.len() - inner.len()].to_vec(), fate)).collect()
 }
 
 #[test]
@@ -28,13 +30,6 @@ fn relays_pass_on_what_they_do_not_know_and_the_egress_refuses_only_what_is_crit
         let expected = [Fate::Relayed, Fate::Relayed, last].map(|fate| (SECOND, options.to_vec(), fate));
         assert_eq!(journey(&mesh, options), expected);
     }
-}
-
-#[test]
-fn an_old_neighbour_gets_the_basic_header_and_no_packet_with_a_critical_option() {
-    let mesh = Mesh::with_old_nodes(4, &CHAIN, &[3]);
-    assert_eq!(journey(&mesh, UNKNOWN)[1..], [(0, vec![], Fate::Relayed), (0, vec![], Fate::Delivered)]);
-    assert_eq!(journey(&mesh, CRITICAL), [(SECOND, CRITICAL.to_vec(), Fate::NoRoute)]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod anycast;
 mod classes;
 mod detours;
 mod extended;
+mod legacy;
 mod mesh;
 mod queue;
 mod sources;
@@ -17,7 +18,7 @@ use std::sync::{Arc, LazyLock};
 
 use common::{udp4, udp6};
 use mesh::{Mesh, Seen, Sent};
-use neap_core::{LinkId, Time};
+use neap_core::{LinkId, NodeId, Time};
 use neap_packet::{DataPacket, Fate, IpPacket, Switch, View};
 use proptest::prelude::*;
 
@@ -29,16 +30,23 @@ fn view() -> View<'static> {
     CHAIN.view(2)
 }
 
+/// The packet as the last node of the `trail` sends it, with no slot ahead.
 fn datagram(tag: u32, dest: u8, trail: &[u8], inner: &[u8]) -> Vec<u8> {
-    let trail: Vec<_> = trail.iter().flat_map(|&node| [0, node]).collect();
-    [&[0x80, 0][..], &tag.to_be_bytes(), &[0, dest, (trail.len() / 2) as u8], &trail, inner].concat()
+    let listed: Vec<_> = trail[..trail.len() - 1].iter().flat_map(|&node| [0, node]).collect();
+    let ttl = IpPacket::parse(&mut inner.to_vec()).map_or(31, |it| it.ttl().min(31));
+    [&[0x80, 0x60][..], &tag.to_be_bytes()[2..], &[0, ttl, 0, dest, trail.len() as u8, 0, 0], &listed, inner]
+        .concat()
+}
+
+fn sender(trail: &[u8]) -> NodeId {
+    NodeId(trail[trail.len() - 1].into())
 }
 
 fn arrive_at(switch: &mut Switch, dest: u8, trail: &[u8], inner: &[u8]) -> (Fate, Vec<Sent>) {
     let mut datagram = datagram(view().table.port(TO_1).unwrap().inbound.0, dest, trail, inner);
     let mut seen = Seen::default();
-    let packet = Switch::admit(view(), TO_1, &mut datagram).unwrap();
-    (switch.transit(Time(0), view(), packet, &mut seen), seen.0)
+    let (_, packet) = Switch::admit(view(), TO_1, &mut datagram).unwrap();
+    (switch.transit(Time(0), view(), sender(trail), packet, &mut seen), seen.0)
 }
 
 fn arrive(dest: u8, trail: &[u8], inner: &[u8]) -> (Fate, Vec<Sent>) {
@@ -55,11 +63,15 @@ fn answer_to(inner: &[u8]) -> Option<Vec<u8>> {
 }
 
 #[test]
-fn a_relay_lowers_the_ttl_and_joins_the_trail() {
+fn a_relay_puts_the_sender_on_the_trail_and_the_egress_lowers_the_ttl() {
     let tag = view().table.port(TO_3).unwrap().outbound.0;
     for make in [udp4, udp6] {
-        let expected = datagram(tag, 3, &[1, 2], &make(1, 3, 63, 9));
+        let expected = datagram(tag, 3, &[1, 2], &make(1, 3, 64, 9));
         assert_eq!(arrive(3, &[1], &make(1, 3, 64, 9)), (Fate::Relayed, vec![(Some(TO_3), expected)]));
+        assert_eq!(
+            arrive(2, &[1, 9, 8], &make(1, 2, 64, 9)),
+            (Fate::Delivered, vec![(None, make(1, 2, 62, 9))])
+        );
     }
 }
 
@@ -71,7 +83,34 @@ fn the_ingress_starts_the_trail_and_leaves_the_ttl() {
     assert_eq!(switch.ingress(Time(0), view(), &mut udp6(2, 2, 1, 9), &mut seen), Fate::NoRoute);
     assert_eq!(seen.0.len(), 1);
     let stamp = [7, 0x16, 0, 0, 0, 0, 0x80, 0];
-    assert_eq!(seen.0[0].1[6..], [&[0, 3, 1, 0, 2][..], &stamp, &udp6(2, 3, 1, 9)].concat());
+    assert_eq!(seen.0[0].1[4..9], [0, 1, 0, 3, 1]);
+    assert_eq!(seen.0[0].1[11..], [&stamp[..], &udp6(2, 3, 1, 9)].concat());
+}
+
+#[test]
+fn a_relay_passes_on_a_payload_that_it_cannot_read() {
+    let (fate, mut seen) = arrive(3, &[1], b"sealed");
+    assert_eq!((fate, &*DataPacket::parse(&mut seen[0].1).unwrap().inner), (Fate::Relayed, &b"sealed"[..]));
+}
+
+#[test]
+fn a_packet_keeps_its_size_until_its_room_runs_out_and_then_gets_more() {
+    let tunnels = Vec::from_iter((1..12).map(|node| (node, node + 1)));
+    let (chain, mut seen) = (Mesh::new(12, &tunnels), Seen::default());
+    Switch::new(Arc::default()).ingress(Time(0), chain.view(1), &mut udp4(1, 12, 64, 9), &mut seen);
+    let journey = chain.follow(seen.0.remove(0).1, &Arc::default());
+    let slots = journey.iter().map(|(_, datagram, _)| (datagram.len() - 11 - 6 - 28) / 2);
+    assert_eq!(Vec::from_iter(slots), [4, 4, 4, 4, 4, 9, 9, 9, 9, 9, 10]);
+    assert_eq!(journey[10].2, Fate::Delivered);
+}
+
+#[test]
+fn a_ttl_ends_a_packet_after_exactly_so_many_nodes() {
+    for ttl in [2, 30, 31, 32, 64, 255] {
+        let nodes = usize::from(ttl);
+        assert_eq!(arrive(3, &vec![1; nodes - 1], &udp4(1, 3, ttl, 9)).0, Fate::Relayed);
+        assert_eq!(arrive(3, &vec![1; nodes], &udp4(1, 3, ttl, 9)).0, Fate::Expired);
+    }
 }
 
 #[test]
@@ -125,20 +164,14 @@ fn errors_are_rate_limited_and_never_answer_errors() {
     assert_eq!((answer_to(&v4), answer_to(&v6)), (None, None));
 }
 
-#[test]
-fn a_full_trail_ends_the_packet() {
-    assert_eq!(arrive(3, &[1; 254], &udp4(1, 3, 64, 9)).0, Fate::Relayed);
-    assert_eq!(arrive(3, &[1; 255], &udp4(1, 3, 64, 9)).0, Fate::Expired);
-}
-
 proptest! {
     #[test]
-    fn whatever_arrives_only_well_formed_packets_leave(dest in 0_u8..5, inner in common::wild_ip()) {
-        let (_, seen) = arrive(dest, &[1], &inner);
+    fn whatever_arrives_is_relayed_as_it_is_or_only_well_formed_packets_leave(dest in 0_u8..5, inner in common::wild_ip()) {
+        let (fate, seen) = arrive(dest, &[1], &inner);
         prop_assert!(seen.len() <= 1);
         for (link, mut bytes) in seen {
-            let inner = if link.is_some() { DataPacket::parse(&mut bytes).unwrap().inner } else { &mut bytes[..] };
-            prop_assert!(IpPacket::parse(inner).is_ok());
+            let left = if link.is_some() { DataPacket::parse(&mut bytes).unwrap().inner } else { &mut bytes[..] };
+            prop_assert!(fate == Fate::Relayed && *left == inner || IpPacket::parse(left).is_ok());
         }
     }
 }

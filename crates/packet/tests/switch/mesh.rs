@@ -4,7 +4,6 @@
 use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
 
-use neap_core::wire::{Capabilities, Packet};
 use neap_core::{Arrival, Count, LinkId, Metric, NoTraffic, NodeId, Record, Router, Table, Time};
 use neap_packet::{
     DataPacket, Directory, Fate, IpPacket, Outgoing, Output, PrefixTable, Switch, Traffic, View,
@@ -48,11 +47,6 @@ fn addresses(node: u16) -> [IpAddr; 2] {
 
 impl Mesh {
     pub fn new(nodes: u16, tunnels: &[(usize, usize)]) -> Self {
-        Self::with_old_nodes(nodes, tunnels, &[])
-    }
-
-    /// The `old` nodes greet without any capabilities.
-    pub fn with_old_nodes(nodes: u16, tunnels: &[(usize, usize)], old: &[usize]) -> Self {
         let record = Record { name: "n".into(), ..Record::default() };
         let router = |id: u16| Router::new(NodeId(id), record.clone(), id.into(), Time(0));
         let mut routers: Vec<_> = (1..=nodes).map(router).collect();
@@ -67,12 +61,6 @@ impl Mesh {
             for node in 0..routers.len() {
                 routers[node].advance(now, &NoTraffic);
                 while let Some(link) = routers[node].poll_transmit(now, &NoTraffic, &mut datagram) {
-                    if old.contains(&(node + 1)) {
-                        let written = datagram.clone();
-                        let mut packet = Packet::decode(&written).unwrap();
-                        packet.greeting.iter_mut().for_each(|it| it.capabilities = Capabilities::NONE);
-                        packet.encode(&mut datagram);
-                    }
                     let (far, link) = far_ends[node][link.index()];
                     routers[far].receive(now, link, Arrival { at: now, data: Count::default() }, &datagram);
                 }
@@ -98,32 +86,41 @@ impl Mesh {
     /// Gives each node that it reached, with the datagram as it arrived and its fate. All nodes record in `traffic`.
     ///
     /// # Panics
-    /// If a node multiplies the packet, makes it grow by more than its own id, or sends it where it has been.
+    /// If a node multiplies the packet, changes its payload, makes it grow while it has a slot, or sends it where it has been.
     pub fn follow(&self, mut datagram: Vec<u8>, traffic: &Arc<Traffic>) -> Vec<(usize, Vec<u8>, Fate)> {
         let tag = self.view(1).table.port(LinkId(0)).unwrap().outbound.0.to_be_bytes();
-        datagram.get_mut(2..6).into_iter().for_each(|bytes| bytes.copy_from_slice(&tag));
+        datagram.get_mut(2..4).into_iter().for_each(|bytes| bytes.copy_from_slice(&tag[2..]));
         let (mut journey, mut visited, mut at) = (Vec::new(), Vec::new(), self.far_ends[0][0]);
         loop {
             let (node, arrived, mut seen) = (at.0 + 1, datagram.clone(), Seen::default());
             assert!(!visited.contains(&node), "it came to {node} again: {journey:?}");
             visited.push(node);
             let (view, mut switch) = (self.view(node), Switch::new(traffic.clone()));
-            let fate = Switch::admit(view, at.1, &mut datagram)
-                .map_or_else(|fate| fate, |packet| switch.transit(Time(0), view, packet, &mut seen));
+            let fate = Switch::admit(view, at.1, &mut datagram).map_or_else(
+                |fate| fate,
+                |(sender, packet)| switch.transit(Time(0), view, sender, packet, &mut seen),
+            );
             switch.flush();
             // An egress may answer a protected packet with one short message.
             let is_answer = |it: &Sent| it.0.is_some() && !matches!(fate, Fate::Relayed | Fate::Expired);
             if let Some(answer) = seen.0.iter().position(is_answer) {
                 let asked = DataPacket::parse(&mut datagram).unwrap().header;
-                assert!(asked.options.is_protected() && seen.0.remove(answer).1.len() < 64);
+                assert!(asked.options.is_protected() && seen.0.remove(answer).1.len() < 72);
             }
             assert!(seen.0.len() <= 1 && journey.len() < 2 * self.nodes.len());
             journey.push((node, arrived, fate));
             let Some((Some(link), mut sent)) = seen.0.pop() else { return journey };
-            assert!(IpPacket::parse(DataPacket::parse(&mut sent).unwrap().inner).is_ok());
-            match fate {
-                Fate::Expired => visited = vec![node],
-                _ => assert!(fate == Fate::Relayed && sent.len() <= datagram.len() + 2),
+            if fate == Fate::Expired {
+                assert!(IpPacket::parse(DataPacket::parse(&mut sent).unwrap().inner).is_ok());
+                visited = vec![node];
+            } else {
+                let (mut arrived, size) = (journey[journey.len() - 1].1.clone(), sent.len());
+                let (grown, came) = (size - arrived.len(), DataPacket::parse(&mut arrived).unwrap());
+                assert_eq!(
+                    (fate, &came.inner),
+                    (Fate::Relayed, &DataPacket::parse(&mut sent).unwrap().inner)
+                );
+                assert!(grown <= if came.slots.is_empty() { 10 } else { 0 });
             }
             (datagram, at) = (sent, self.far_ends[at.0][link.index()]);
         }

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use neap_core::{LinkId, NodeId, Priority, Span, Time, UNHINDERED};
 use neap_packet::{
-    DataPacket, Dissection, FlowQueue, Header, IpPacket, LONGEST_WAIT, Offer, Outgoing, Output, STALE_AFTER,
-    Switch, Trail, Waypoints,
+    DataPacket, Dissection, FlowLabel, FlowQueue, Header, IpPacket, LONGEST_WAIT, Offer, Options, Outgoing,
+    Output, STALE_AFTER, Switch,
 };
 
 use crate::common::{udp4, udp6};
+use crate::mesh::Seen;
 use crate::view;
 
 const OVERHEAD: usize = 48;
@@ -55,21 +56,23 @@ struct Paced(FlowQueue, Time, u8);
 impl Output for Paced {
     fn send(&mut self, _: LinkId, packet: &Outgoing<'_>) -> usize {
         // The stamp is left out, so that each packet has the size that its flow says.
-        let (mut datagram, header) = (Vec::new(), Header::basic(packet.header.tag, packet.header.dest));
-        header.encode(Trail::default(), packet.ingress(), Waypoints::NONE, &mut datagram);
-        datagram.extend(packet.inner.bytes());
-        self.0.push(
-            self.1,
-            RATE,
-            Offer::new(NodeId(self.2.into()), Priority::Normal, datagram.len(), packet.inner),
-            &mut datagram,
-        );
+        let (mut datagram, header) = (Vec::new(), Header { options: Options::NONE, ..packet.header });
+        Outgoing { header, ..*packet }.encode(&mut datagram);
+        let offer = Offer::new(NodeId(self.2.into()), Priority::Normal, datagram.len(), header.flow);
+        self.0.push(self.1, RATE, offer, &mut datagram);
         packet.size() + OVERHEAD
     }
 
     fn deliver(&mut self, _: &IpPacket<'_>) {
         unreachable!()
     }
+}
+
+/// What node 2 writes of the flow of a packet for node 3.
+fn label(switch: &mut Switch, packet: &mut [u8]) -> FlowLabel {
+    let mut seen = Seen::default();
+    switch.ingress(Time(0), view(), packet, &mut seen);
+    DataPacket::parse(&mut seen.0[0].1).unwrap().header.flow
 }
 
 /// Serves the queue only when a packet comes or when it has asked to be, as the daemon does.
@@ -100,10 +103,10 @@ fn play_on_host(turn: Span, seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Lef
         }
         if due.is_some_and(|due| due <= now) && now.0 % turn.0 == 0 {
             due = paced.0.release(now, RATE, |datagram| {
-                let inner = DataPacket::parse(datagram).unwrap().inner;
+                let DataPacket { header, inner, .. } = DataPacket::parse(datagram).unwrap();
                 let sent = Time(u64::from_be_bytes(inner[49..57].try_into().unwrap()));
                 let port = u16::from_be_bytes([inner[40], inner[41]]);
-                left.push(Left { port, sent, waited: now - sent, marked: inner[1] & 0x30 == 0x30 });
+                left.push(Left { port, sent, waited: now - sent, marked: header.tos & 3 == 3 });
             });
         }
     }
@@ -147,8 +150,12 @@ fn a_busy_host_does_not_lower_the_pace_of_traffic_that_cannot_slow_down() {
 fn play_with_stalls(protocol: u8, per_second: u64, runs: impl Fn(u64) -> bool) -> (u64, u64) {
     let mut packet = udp6(2, 3, 64, 1);
     packet[6] = protocol;
-    let offer =
-        Offer::new(NodeId(1), Priority::Normal, 1000 - OVERHEAD, &IpPacket::parse(&mut packet).unwrap());
+    let offer = Offer::new(
+        NodeId(1),
+        Priority::Normal,
+        1000 - OVERHEAD,
+        label(&mut Switch::new(Default::default()), &mut packet),
+    );
     let (mut queue, mut due, mut read, mut sent) = (FlowQueue::new(Time(0), OVERHEAD), None, 0, 0);
     for now in (1..100_000).map(|tick| Time(tick * TICK.0)).filter(|now| runs(now.0 / 1000)) {
         for _ in (read..now.0 * per_second / 1_000_000).take(64) {
@@ -238,7 +245,12 @@ fn two_fast_flows(micros: u64, mut give: impl FnMut(Time, Offer, &[u8])) {
         let mut packet = udp6(2, 3, 64, port);
         packet[6] = TCP;
         (
-            Offer::new(NodeId(1), Priority::Normal, 1000 - OVERHEAD, &IpPacket::parse(&mut packet).unwrap()),
+            Offer::new(
+                NodeId(1),
+                Priority::Normal,
+                1000 - OVERHEAD,
+                label(&mut Switch::new(Default::default()), &mut packet),
+            ),
             [port as u8; 1000 - OVERHEAD],
         )
     });
@@ -272,16 +284,6 @@ fn a_fast_tunnel_gets_long_runs_of_a_flow_in_releases_that_threads_can_share() {
     queue.release(now, rate, |datagram| ports.push(datagram[0]));
     assert_eq!(ports.len(), 1506);
     assert_eq!(queue.release(now, UNHINDERED, |_| {}), None, "without a pace, all goes at once");
-}
-
-#[test]
-fn a_mark_keeps_the_ipv4_checksum_right() {
-    let mut packet = udp4(1, 2, 64, 1);
-    assert!(!IpPacket::parse(&mut packet).unwrap().mark_congested());
-    (packet[1], packet[10], packet[11]) = (0xb9, 0, 0);
-    [packet[10], packet[11]] = internet_checksum::checksum(&packet[..20]);
-    assert!(IpPacket::parse(&mut packet).unwrap().mark_congested());
-    assert_eq!((packet[1], internet_checksum::checksum(&packet[..20])), (0xbb, [0, 0]));
 }
 
 #[test]
@@ -439,15 +441,20 @@ fn a_quic_handshake_shows_its_flow_to_be_elastic() {
 }
 
 /// Queues a UDP datagram from this port, in so many packets. Each is queued as its port and `number`.
-fn push_datagram(queue: &mut FlowQueue, now: Time, (port, number): (u16, u16), packets: u8) {
+fn push_datagram(
+    switch: &mut Switch,
+    queue: &mut FlowQueue,
+    now: Time,
+    (port, number): (u16, u16),
+    packets: u8,
+) {
     for nth in 0..packets {
         let mut packet = udp4(2, 3, 64, if nth == 0 { port } else { 0 });
         packet[4..6].copy_from_slice(&(2 * number + port).to_be_bytes());
         [packet[6], packet[7]] = [u8::from(nth + 1 < packets) << 5, nth];
         let mut datagram = [port, number].map(u16::to_be_bytes).concat();
         datagram.resize(1000 - OVERHEAD, 0);
-        let offer =
-            Offer::new(NodeId(1), Priority::Normal, datagram.len(), &IpPacket::parse(&mut packet).unwrap());
+        let offer = Offer::new(NodeId(1), Priority::Normal, datagram.len(), label(switch, &mut packet));
         queue.push(now, RATE, offer, &mut datagram);
     }
 }
@@ -455,12 +462,13 @@ fn push_datagram(queue: &mut FlowQueue, now: Time, (port, number): (u16, u16), p
 #[test]
 fn fragments_keep_their_flows_order_and_share_no_other_flows_drops() {
     let (mut queue, mut light) = (FlowQueue::new(Time(0), OVERHEAD), Vec::new());
+    let mut switch = Switch::new(Default::default());
     for millis in 0..3200 {
         let now = Time(0) + Span::millis(millis.into());
-        push_datagram(&mut queue, now, (1, millis), 2);
+        push_datagram(&mut switch, &mut queue, now, (1, millis), 2);
         if millis % 50 == 0 && millis < 3000 {
-            push_datagram(&mut queue, now, (2, millis), 5);
-            push_datagram(&mut queue, now, (2, millis + 1), 1);
+            push_datagram(&mut switch, &mut queue, now, (2, millis), 5);
+            push_datagram(&mut switch, &mut queue, now, (2, millis + 1), 1);
         }
         queue.release(now, RATE, |left| light.extend((left[1] == 2).then(|| [left[2], left[3]])));
     }
@@ -470,12 +478,10 @@ fn fragments_keep_their_flows_order_and_share_no_other_flows_drops() {
 
 #[test]
 fn copies_get_only_what_originals_of_any_priority_leave() {
-    let mut packet = udp4(1, 2, 64, 9);
-    let packet = IpPacket::parse(&mut packet).unwrap();
     let (mut queue, mut sent) = (FlowQueue::new(Time(0), OVERHEAD), [0, 0]);
     for now in (0..20_000).map(|tick| Time(tick * TICK.0)) {
         for (priority, is_copy, every) in [(Priority::High, true, 500), (Priority::Low, false, 1600)] {
-            let mut offer = Offer::new(NodeId(1), priority, 1000 - OVERHEAD, &packet);
+            let mut offer = Offer::new(NodeId(1), priority, 1000 - OVERHEAD, FlowLabel::default());
             offer.is_copy = is_copy;
             if now.0 % every == 0 {
                 queue.push(now, RATE, offer, &mut vec![is_copy.into(); 1000 - OVERHEAD]);

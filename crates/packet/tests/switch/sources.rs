@@ -7,7 +7,7 @@ use neap_core::{Metric, NodeId, Time};
 use neap_packet::{Directory, Fate, Switch, View};
 
 use crate::mesh::Seen;
-use crate::{TO_1, datagram, view};
+use crate::{TO_1, datagram, sender, view};
 
 const ICMP: u8 = 1;
 const IGMP: u8 = 2;
@@ -48,8 +48,8 @@ fn fates<const N: usize>(packets: [(&[u8], Vec<u8>); N]) -> [Fate; N] {
     let view = View { prefixes: directory.table(), ..view() };
     packets.map(|(trail, inner)| {
         let mut datagram = datagram(view.table.port(TO_1).unwrap().inbound.0, 2, trail, &inner);
-        let (packet, mut seen) = (Switch::admit(view, TO_1, &mut datagram).unwrap(), Seen::default());
-        let fate = switch.transit(Time(0), view, packet, &mut seen);
+        let ((_, packet), mut seen) = (Switch::admit(view, TO_1, &mut datagram).unwrap(), Seen::default());
+        let fate = switch.transit(Time(0), view, sender(trail), packet, &mut seen);
         assert_eq!(seen.0.len(), usize::from(fate == Fate::Delivered));
         fate
     })

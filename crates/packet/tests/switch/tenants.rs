@@ -48,7 +48,7 @@ fn too_big(addresses: [&str; 2], quoted: [&str; 2]) -> Vec<u8> {
     ip(addresses, 0, protocol, &[&kind[..], &[0, 0, 0, 0, 5, 0], &udp(quoted)].concat())
 }
 
-fn switch_with(tenants: &[Tenant]) -> (Arc<Traffic>, Switch) {
+pub fn switch_with(tenants: &[Tenant]) -> (Arc<Traffic>, Switch) {
     let traffic = Arc::new(Traffic::default());
     traffic.tenants.configure(tenants);
     (traffic.clone(), Switch::new(traffic))

@@ -2,23 +2,22 @@
 
 use neap_core::Priority::{self, High, Low, Normal};
 use neap_core::{NodeId, Span, Time};
-use neap_packet::{FlowQueue, IpPacket, Offer, Tenant, TenantRules};
+use neap_packet::{FlowLabel, FlowProtocol, FlowQueue, Offer, Tenant, TenantRules};
 
-use crate::common::udp6;
 use crate::tenants::tenant;
 
-const TCP: u8 = 6;
-const UDP: u8 = 17;
+const TCP: FlowProtocol = FlowProtocol::Tcp;
+const UDP: FlowProtocol = FlowProtocol::Other;
 
 #[derive(Clone, Copy)]
 struct Flow {
     tenant: Option<usize>,
     priority: Priority,
-    protocol: u8,
+    protocol: FlowProtocol,
     per_second: u64,
 }
 
-fn flow(tenant: usize, priority: Priority, protocol: u8, per_second: u64) -> Flow {
+fn flow(tenant: usize, priority: Priority, protocol: FlowProtocol, per_second: u64) -> Flow {
     Flow { tenant: Some(tenant), priority, protocol, per_second }
 }
 
@@ -32,14 +31,8 @@ fn play(weights: &[u16], flows: &[Flow]) -> (FlowQueue, Vec<Vec<Span>>) {
         for (at, flow) in flows.iter().enumerate().filter(|_| now.0 < 3_000_000) {
             let count = |time: u64| (time + 7919 * at as u64) * flow.per_second / 1_000_000;
             for _ in count(now.0 - 100)..count(now.0) {
-                let mut packet = udp6(2, 3, 64, 1000 + at as u16);
-                packet[6] = flow.protocol;
-                let offer = Offer::new(
-                    NodeId(1 + at as u16),
-                    flow.priority,
-                    1000,
-                    &IpPacket::parse(&mut packet).unwrap(),
-                );
+                let label = FlowLabel { protocol: flow.protocol, hash: at as u16 };
+                let offer = Offer::new(NodeId(1 + at as u16), flow.priority, 1000, label);
                 let mut datagram = [at as u64, now.0].map(u64::to_be_bytes).concat();
                 datagram.resize(1000, 0);
                 queue.push(now, 1e6, offer.of(rules.tenancy(flow.tenant)), &mut datagram);

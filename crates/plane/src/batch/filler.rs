@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use neap_core::{LinkId, NodeId, Time, UNHINDERED};
 use neap_packet::{
-    DataPacket, Fate, IpPacket, Offer, Outgoing, Output, Switch, is_routable, offload, pieces,
+    DataPacket, Fate, IpPacket, Offer, Outgoing, Output, Switch, is_routable, legacy, offload, pieces,
 };
 
 use super::Batch;
@@ -105,13 +105,13 @@ impl Filler<'_> {
     }
 
     #[inline]
-    fn transit(&mut self, at: Time, packet: DataPacket<'_>, switch: &mut Switch) -> Fate {
+    fn transit(&mut self, at: Time, sender: NodeId, packet: DataPacket<'_>, switch: &mut Switch) -> Fate {
         let held = &self.snapshot.awaited.held;
         if !held.is_empty() && held.contains(&packet.header.dest) {
             return Fate::NoRoute;
         }
         switch.set_times(self.now, self.now);
-        switch.transit(at, self.snapshot.view(), packet, self)
+        switch.transit(at, self.snapshot.view(), sender, packet, self)
     }
 
     #[cold]
@@ -144,29 +144,40 @@ impl Filler<'_> {
 
 impl Output for Filler<'_> {
     fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize {
+        let size = packet.size();
         // Only a route with an MTU above the device's gives longer packets, and their loss is not the tunnel's.
-        let can_carry = |tunnel: &&Tunnel| tunnel.far_end.is_some() && packet.size() <= pieces::LONGEST;
+        let can_carry = |tunnel: &&Tunnel| tunnel.far_end.is_some() && size <= pieces::LONGEST;
         let Some(tunnel) = self.snapshot.tunnels.get(link).filter(can_carry) else {
             bump(&self.plane.totals.send_drops, 1);
-            return packet.size();
+            return size;
         };
-        let (Batch { offers, held, outbox, .. }, pace) = (&mut *self.batch, self.snapshot.table.pace(link));
+        let port = self.snapshot.table.port(link);
+        if let Some(limit) = tunnel.limit.filter(|&limit| size > limit)
+            && let Some(squeezed) = port.and_then(|port| packet.squeezed(limit, port.neighbour))
+        {
+            return self.send(link, &squeezed);
+        }
+        let (Batch { offers, held, outbox, .. }, table) = (&mut *self.batch, &self.snapshot.table);
+        let pace = table.pace(link);
         let is_held = pace.is_some_and(|pace| pace < UNHINDERED);
         if is_held {
             packet.encode(held.add());
+        } else if port.as_ref().is_some_and(legacy::is_needed) {
+            let mut datagram = Vec::with_capacity(size);
+            packet.encode(&mut datagram);
+            outbox.push_written(table, tunnel, &mut datagram);
         } else {
-            outbox.push(tunnel, packet.size(), packet.inner.tos(), |out| packet.encode(out));
-            if packet.header.options.is_copy() {
-                bump(&tunnel.meter.unqueued_copy_bytes, packet.size() + tunnel.overhead());
-            }
+            outbox.push(tunnel, size, packet.header.tos, |out| packet.encode(out));
+        }
+        if !is_held && packet.header.options.is_copy() {
+            bump(&tunnel.meter.unqueued_copy_bytes, size + tunnel.overhead());
         }
         if pace.is_some() {
-            let mut offer =
-                Offer::new(packet.ingress(), packet.priority, packet.size(), packet.inner).of(packet.tenancy);
+            let mut offer = Offer::new(packet.ingress, packet.header.priority, size, packet.header.flow);
             offer.is_copy = packet.header.options.is_copy();
-            offers.push((link, offer, is_held));
+            offers.push((link, offer.of(packet.tenancy), is_held));
         }
-        packet.size() + tunnel.overhead()
+        size + tunnel.overhead()
     }
 
     fn deliver(&mut self, packet: &IpPacket<'_>) {

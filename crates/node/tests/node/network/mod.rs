@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use jiff::Timestamp;
 use neap_api::control::{Answer, Daemon, Explanation, Peer, Request, Status};
-use neap_core::{Span, Time};
+use neap_core::{Capabilities, Span, Time};
 use neap_host::Interface;
 use neap_node::{ClientId, Input, Now};
 use rand::{RngExt, SeedableRng};
@@ -25,7 +25,7 @@ pub use self::host_clock::HostClock;
 use self::machine::Machine;
 pub use self::stream::{Stream, StreamId};
 use self::wire::Wire;
-pub use self::wire::{Shaper, length, underlay_address};
+pub use self::wire::{Shaper, length, underlay_address, withhold};
 
 /// From the exit of one daemon to the first turn of the next, if that is started at once.
 const START_TAKES: Span = Span::millis(30);
@@ -105,6 +105,14 @@ impl Network {
     pub fn lose_at_random(&mut self, from: usize, to: usize, share: f64) {
         let mut rng = ChaCha8Rng::seed_from_u64(self.rng.random());
         self.wire(from, to).drop_if(move |_| rng.random_bool(share));
+    }
+
+    /// From their next greetings on, the node and these neighbours take each other for version 0.4.1, and so exchange data
+    /// in its layout.
+    pub fn make_old(&mut self, node: usize, neighbours: &[usize]) {
+        for (from, to) in neighbours.iter().flat_map(|&neighbour| [(node, neighbour), (neighbour, node)]) {
+            self.wire(from, to).alter(|datagram| withhold(Capabilities::RELAY_HEADER, datagram));
+        }
     }
 
     /// Puts lines at the top of a node's configuration.

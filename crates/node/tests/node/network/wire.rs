@@ -6,7 +6,8 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV6};
 use std::rc::Rc;
 
 use neap_config::PORT;
-use neap_core::{Span, Time};
+use neap_core::wire::Packet;
+use neap_core::{Capabilities, Span, Time};
 use neap_io::memory::Datagram;
 use neap_packet::path::{LISTENING, PLAIN, Path};
 
@@ -23,6 +24,17 @@ pub fn underlay_address(node: usize) -> Ipv4Addr {
 /// A datagram's length with its IP and UDP headers.
 pub fn length(datagram: &Datagram) -> usize {
     datagram.bytes.len() + datagram.path.headers()
+}
+
+/// Takes a capability out of a greeting.
+pub fn withhold(capability: Capabilities, datagram: &mut Datagram) {
+    let bytes = datagram.bytes.clone();
+    if let Ok(mut packet) = Packet::decode(&bytes)
+        && let Some(greeting) = &mut packet.greeting
+    {
+        greeting.capabilities.0 &= !capability.0;
+        packet.encode(&mut datagram.bytes);
+    }
 }
 
 /// A token bucket with a queue, as Linux's `tbf`. Without a queue it is a policer. Its clones share the bucket, as tunnels

@@ -8,7 +8,7 @@ use neap_core::{Span, Time};
 use neap_io::memory::Datagram;
 use neap_packet::{DataPacket, Sequence};
 
-use super::{DIAMOND, Event, build, cut, make_old, sequence, start, until_protected};
+use super::{DIAMOND, Event, build, cut, sequence, start, until_protected};
 use crate::network::{Network, Shaper, StreamId};
 use crate::restarts::narrow;
 
@@ -25,13 +25,13 @@ fn the_test_of_a_path_is_not_delivered_whichever_of_its_marks_is_lost() {
         is_of_first_stream(datagram) && datagram.bytes[1] & TEST_LABEL == TEST_LABEL
     }
     let losses: [Event; 3] = [
-        |network| make_old(network, 3, &[2, 4]),
+        |network| network.make_old(3, &[2, 4]),
         |network| network.wire(3, 4).alter(|it| it.bytes[1] &= if is_test(it) { !TEST_LABEL } else { !0 }),
         |network| {
             network.wire(3, 4).alter(|it| {
                 if is_test(it) {
                     crate::dark_paths::strip_label(it);
-                    it.bytes[1] = TEST_LABEL;
+                    it.bytes[1] |= TEST_LABEL;
                 }
             })
         },
@@ -157,7 +157,7 @@ fn copies_whose_path_fails_do_not_crowd_onto_that_of_their_originals() {
 
 fn chain_with_old_relay() -> (Network, StreamId) {
     let (mut network, stream) = start(build(4, &[(1, 2, 1), (2, 3, 1), (3, 4, 1)]), 4, 100);
-    make_old(&mut network, 3, &[2, 4]);
+    network.make_old(3, &[2, 4]);
     network.restart(3);
     network.converge();
     network.run_for(Span::millis(500));
@@ -168,17 +168,6 @@ fn chain_with_old_relay() -> (Network, StreamId) {
 fn every_relay_lowers_the_ttl_of_an_original_that_crosses_an_old_one() {
     let (network, stream) = chain_with_old_relay();
     assert!(network[stream].arrived_since(0).all(|it| it.relays == 2));
-}
-
-/// An egress of version 0.3.0 drops carriers, and cannot say so.
-#[test]
-fn originals_cross_an_old_relay_in_carriers_for_only_a_round_trip() {
-    let (mut network, stream) = chain_with_old_relay();
-    let before = network.lost(&[stream]);
-    let is_carrier = |it: DataPacket<'_>| it.inner.get(12..20) == Some(&[0; 8]);
-    network.wire(3, 4).drop_if(move |it| DataPacket::parse(&mut it.bytes.clone()).is_ok_and(is_carrier));
-    network.run_for(Span::secs(12));
-    assert_eq!(network.lost(&[stream]), before);
 }
 
 /// The checksum covers the routing header's last stop, and not the destination that the overlay goes by.

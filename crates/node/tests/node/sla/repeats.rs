@@ -81,8 +81,8 @@ fn repeats_hide_no_loss_beside_a_sender_that_repeats_its_own() {
 fn packets_that_their_sender_repeats_all_arrive_whatever_their_size_and_the_relays_release() {
     for is_relay_old in [false, true] {
         let (mut network, game) = line_with(|network| {
-            for (from, to) in [(1, 2), (2, 1), (2, 3), (3, 2)].into_iter().filter(|_| is_relay_old) {
-                network.wire(from, to).alter(|it| lack(Capabilities::NUMBERED_TWINS, it));
+            if is_relay_old {
+                network.make_old(2, &[1, 3]);
             }
         });
         let sizes = Vec::from_iter((1305..=1322).chain([100]));
@@ -98,38 +98,12 @@ fn packets_that_their_sender_repeats_all_arrive_whatever_their_size_and_the_rela
 }
 
 #[test]
-fn repeats_that_pass_an_end_of_the_last_release_make_the_loss_a_range() {
-    for share in [0.1, 0.25, 1.0] {
-        let (mut network, game) = line_with(|network| {
-            for (from, to) in [(2, 3), (3, 2)] {
-                network.wire(from, to).alter(|it| lack(Capabilities::NUMBERED_TWINS, it));
-            }
-        });
-        network[game].may_arrive_twice = true;
-        spoil(&mut network, 2, share, false);
-        network.run_for(Span::secs(60));
-        let (row, _) = finish(&mut network, game);
-        assert_right_or_unknown(&network, game, &row);
-        assert!(row.lost + row.unknown_packets >= lost(&network, game), "{row:?}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: repeats pass an end of 0.4.0")]
 fn a_tunnel_to_the_last_release_that_repeats_packets_has_its_loss_measured() {
-    for share in [0.0, 0.5] {
-        let (mut network, game) = line_with(|network| {
-            for (from, to) in [(1, 2), (2, 1)] {
-                network.wire(from, to).alter(|it| lack(Capabilities::NUMBERED_TWINS, it));
-            }
-        });
-        network[game].may_arrive_twice = true;
-        spoil(&mut network, 1, share, false);
-        network.run_for(Span::secs(30));
-        let is_measured = network.peer(1, "to2").loss > 0.03;
-        assert!(is_measured || share > 0.0, "the loss is missed without any repeat");
-        assert!(is_measured, "known issue: repeats pass an end of 0.4.0");
-    }
+    let (mut network, game) = line_with(|network| network.make_old(2, &[1]));
+    network[game].may_arrive_twice = true;
+    spoil(&mut network, 1, 0.5, false);
+    network.run_for(Span::secs(30));
+    assert!(network.peer(1, "to2").loss > 0.03);
 }
 
 #[test]

@@ -5,7 +5,6 @@ use neap_api::control::reading::TROUBLING_LOSS;
 use neap_cli::history::figures;
 use rand::seq::IndexedRandom;
 
-use super::flows::remove_lanes;
 use super::unseen::{NOT_ALLOWED, OTHER_TENANT, UNANNOUNCED, slip};
 use super::*;
 
@@ -130,17 +129,10 @@ fn every_answer_agrees_with_the_clients_through_random_faults() {
     compare_answers(|_| {});
 }
 
-/// Such a relay numbers no twins, and passes no lanes on.
+/// Such a relay has the old layout of the data header.
 #[test]
 fn so_it_does_through_a_relay_that_acts_like_the_last_release() {
-    compare_answers(|network| {
-        for (from, to) in [(1, 2), (2, 1), (2, 3), (3, 2)] {
-            network.wire(from, to).alter(|datagram| {
-                lack(Capabilities::NUMBERED_TWINS, datagram);
-                remove_lanes(datagram);
-            });
-        }
-    });
+    compare_answers(|network| network.make_old(2, &[1, 3]));
 }
 
 fn compare_answers(prepare: fn(&mut Network)) {

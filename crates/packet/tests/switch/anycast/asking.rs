@@ -78,7 +78,8 @@ impl Fleet {
                     node.switch.transit(
                         node.now,
                         view,
-                        Switch::admit(view, LinkId(0), &mut datagram).unwrap(),
+                        NodeId(id),
+                        Switch::admit(view, LinkId(0), &mut datagram).unwrap().1,
                         seen,
                     );
                 });

@@ -1,9 +1,9 @@
 //! Opens the tunnels' datagrams, joins pieces, splits bundles, and tells control packets from data.
 
 use neap_core::wire::Padding;
-use neap_core::{LinkId, MAX_CONTROL_PACKET, Time, is_control};
+use neap_core::{LinkId, MAX_CONTROL_PACKET, NodeId, Time, is_control};
 use neap_packet::path::Path;
-use neap_packet::{DataPacket, Fate, STALE_AFTER, Switch, bundle, ecn, kind, pieces, sizing};
+use neap_packet::{DataPacket, Fate, STALE_AFTER, Switch, bundle, ecn, kind, legacy, pieces, sizing};
 use neap_tunnel::{self as secure, Handshake, Refused};
 
 use super::Filler;
@@ -80,7 +80,6 @@ impl Filler<'_> {
                 self.packets += 1;
                 return bump(&self.plane.totals.replay_drops, usize::from(!is_control(datagram)));
             }
-            // A neighbour's first packets can come before this node knows what it can do.
             let datagram = if origin.tunnel.session.is_none() { without_number(datagram) } else { datagram };
             return self.take_whole(origin, datagram, switch);
         }
@@ -142,41 +141,44 @@ impl Filler<'_> {
     /// Says whether the packet counts as having crossed the link in its epoch. One that is dropped for a mark of
     /// congestion does not: the path chose that drop, so the far end must learn of it as loss.
     fn take_data(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
+        if legacy::is_old(datagram) {
+            let (_, mut translated) = switch.translate_old(datagram).unwrap_or((NodeId(0), Vec::new()));
+            return self.take_data(origin, &mut translated, switch);
+        }
+        if !ecn::decapsulate(origin.tos, datagram) {
+            self.count(
+                Switch::admit(self.snapshot.view(), origin.link, datagram).err().unwrap_or(Fate::Congested),
+            );
+            return false;
+        }
         let view = self.snapshot.view();
         if self.plane.waiting.may_be_ahead(self.snapshot)
-            && Switch::admit(view, origin.link, datagram)
-                .is_ok_and(|it| !it.header.options.is_copy() && ecn::decapsulate(origin.tos, it.inner))
-            && self.queues_behind(Source::Tunnel, datagram, switch)
+            && let Ok((sender, packet)) = Switch::admit(view, origin.link, datagram)
+            && !packet.header.options.is_copy()
+            && self.queues_behind(Source::Tunnel(sender), datagram, switch)
         {
             return true;
         }
-        let fate =
-            Switch::admit(view, origin.link, datagram).map(|it| self.take_admitted(origin, it, switch));
-        match fate {
-            Ok(fate) => self.count_or_wait(fate, datagram, switch),
+        let admitted = Switch::admit(view, origin.link, datagram);
+        match admitted.map(|(sender, packet)| (sender, self.transit(origin.at, sender, packet, switch))) {
+            Ok((sender, fate)) => {
+                self.count_or_wait(fate, sender, datagram, switch);
+                return true;
+            }
             Err(Fate::Stale) if self.takes_late(origin, datagram, switch) => {}
             Err(Fate::Stale) if self.takes_early(origin, datagram, switch) => return true,
             Err(fate) => self.count(fate),
         }
-        fate.is_ok_and(|fate| fate != Fate::Congested)
+        false
     }
 
     #[inline]
-    fn take_admitted(&mut self, origin: &Origin<'_>, packet: DataPacket<'_>, switch: &mut Switch) -> Fate {
-        if ecn::decapsulate(origin.tos, packet.inner) {
-            self.transit(origin.at, packet, switch)
-        } else {
-            Fate::Congested
-        }
-    }
-
-    #[inline]
-    fn count_or_wait(&mut self, fate: Fate, datagram: &mut [u8], switch: &mut Switch) {
+    fn count_or_wait(&mut self, fate: Fate, sender: NodeId, datagram: &mut [u8], switch: &mut Switch) {
         // Data outruns the record that announces its source, which is fetched hop by hop.
         if may_mend(fate) && (fate == Fate::ForeignSource || self.awaits_destination(datagram)) {
-            self.wait(fate, Source::Tunnel, datagram, switch);
+            self.wait(fate, Source::Tunnel(sender), datagram, switch);
         } else if fate == Fate::Revisit {
-            let fate = self.take_former_way(datagram, switch);
+            let fate = self.take_former_way(sender, datagram, switch);
             self.count(fate);
         } else {
             self.count(fate);
@@ -187,12 +189,11 @@ impl Filler<'_> {
     /// present table, and does not count for the link's next epoch.
     #[cold]
     fn takes_late(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
-        let awaited = &self.snapshot.awaited;
-        let is_late =
-            |it: &DataPacket<'_>| awaited.came_before_goodbye(origin.link, it.header.tag, origin.at);
-        let Some(packet) = DataPacket::parse(datagram).ok().filter(is_late) else { return false };
-        let fate = self.take_admitted(origin, packet, switch);
-        self.count_or_wait(fate, datagram, switch);
+        let Ok(packet) = DataPacket::parse(datagram) else { return false };
+        let sender = self.snapshot.awaited.sender_before_goodbye(origin.link, packet.header.tag, origin.at);
+        let Some(sender) = sender else { return false };
+        let fate = self.transit(origin.at, sender, packet, switch);
+        self.count_or_wait(fate, sender, datagram, switch);
         true
     }
 
@@ -201,11 +202,7 @@ impl Filler<'_> {
     #[cold]
     fn takes_early(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
         let Snapshot { awaited, table, .. } = &**self.snapshot;
-        let is_ours = |it: DataPacket<'_>| {
-            it.header.dest == table.me()
-                && !it.header.options.is_copy()
-                && ecn::decapsulate(origin.tos, it.inner)
-        };
+        let is_ours = |it: DataPacket<'_>| it.header.dest == table.me() && !it.header.options.is_copy();
         let is_early = awaited.own
             && table.port(origin.link).is_none()
             && DataPacket::parse(datagram).is_ok_and(is_ours);

@@ -1,6 +1,7 @@
 //! Decides which packets wait for a route or a record, and tries them again.
 
-use neap_packet::{DataPacket, Fate, IpPacket, Switch, Waypoints};
+use neap_core::NodeId;
+use neap_packet::{DataPacket, Fate, IpPacket, Switch};
 
 use super::Filler;
 use crate::line::{Packet, Source};
@@ -11,8 +12,9 @@ use crate::waiting::{self, Serving};
 /// Keeps an example for the log, if this packet is being dropped for its source.
 fn note_foreign_source(plane: &Plane, packet: &mut Packet) {
     if packet.fate == Fate::ForeignSource
-        && let Ok(DataPacket { trail, inner, .. }) = DataPacket::parse(&mut packet.bytes)
-        && let Some((ingress, inner)) = trail.nodes().next().zip(IpPacket::parse(inner).ok())
+        && let Source::Tunnel(sender) = packet.source
+        && let Ok(data) = DataPacket::parse(&mut packet.bytes)
+        && let (ingress, Ok(inner)) = (data.ingress(sender), IpPacket::parse(data.inner))
     {
         plane.traffic.note_foreign_source(ingress, inner.source());
     }
@@ -21,7 +23,9 @@ fn note_foreign_source(plane: &Plane, packet: &mut Packet) {
 impl Filler<'_> {
     /// Has a datagram that the last daemon had admitted go on waiting.
     pub fn take_inherited(&mut self, datagram: &mut [u8], switch: &mut Switch) {
-        self.wait(Fate::NoRoute, Source::Tunnel, datagram, switch);
+        if let Some((sender, mut datagram)) = switch.translate_old(datagram) {
+            self.wait(Fate::NoRoute, Source::Tunnel(sender), &mut datagram, switch);
+        }
     }
 
     /// Takes the waiting packets that may leave.
@@ -33,19 +37,24 @@ impl Filler<'_> {
             let mut relay = |is_direct: bool| {
                 let admitted = match packet.source {
                     Source::Host => return self.ingress(&mut packet.bytes, switch),
-                    Source::Tunnel => DataPacket::parse(&mut packet.bytes).map_err(|_| Fate::Malformed),
+                    Source::Tunnel(sender) => DataPacket::parse(&mut packet.bytes)
+                        .map(|it| (sender, it))
+                        .map_err(|_| Fate::Malformed),
                     Source::Early(link) if snapshot.table.port(link).is_none() => Err(Fate::NoRoute),
                     Source::Early(link) => Switch::admit(snapshot.view(), link, &mut packet.bytes),
                 };
-                let packet = match admitted {
-                    Ok(packet) if was_refused => return switch.redeliver(now, snapshot.view(), packet, self),
-                    Ok(packet) => packet,
+                let (sender, packet) = match admitted {
+                    Ok(admitted) => admitted,
                     Err(fate) => return fate,
                 };
+                if was_refused {
+                    return switch.redeliver(now, snapshot.view(), sender, packet, self);
+                }
                 let direct = is_direct.then(|| snapshot.tunnels.link_to(&snapshot.table, packet.header.dest));
-                let waypoints =
-                    direct.as_ref().map_or(packet.waypoints, |it| Waypoints::Chosen(it.as_slice()));
-                self.transit(now, DataPacket { waypoints, ..packet }, switch)
+                match &direct {
+                    Some(link) => self.transit(now, sender, packet.by_way_of(link.as_slice()), switch),
+                    None => self.transit(now, sender, packet, switch),
+                }
             };
             match relay(false) {
                 // The route that has come back leads along the trail, and the destination's own link never does.
@@ -91,16 +100,21 @@ impl Filler<'_> {
 
     /// Sends a datagram whose next hop is on its trail by the one before, if that link is still in the same epoch.
     #[cold]
-    pub(super) fn take_former_way(&mut self, datagram: &mut [u8], switch: &mut Switch) -> Fate {
+    pub(super) fn take_former_way(
+        &mut self,
+        sender: NodeId,
+        datagram: &mut [u8],
+        switch: &mut Switch,
+    ) -> Fate {
         let Snapshot { awaited, table, .. } = &**self.snapshot;
         let Ok(packet) = DataPacket::parse(datagram) else { return Fate::Malformed };
         let former = awaited.earlier.iter().find_map(|earlier| {
             let link = earlier.next_hop(packet.header.dest)?;
             let port = table.open_port(link).filter(|&port| earlier.port(link) == Some(port))?;
-            packet.trail.nodes().all(|node| node != port.neighbour).then_some([link])
+            packet.trail(sender).nodes().all(|node| node != port.neighbour).then_some([link])
         });
         let Some(former) = &former else { return Fate::Revisit };
-        self.transit(self.now, DataPacket { waypoints: Waypoints::Chosen(former), ..packet }, switch)
+        self.transit(self.now, sender, packet.by_way_of(former), switch)
     }
 
     #[cold]
@@ -122,7 +136,7 @@ impl Filler<'_> {
 
     fn line_key(&self, source: Source, bytes: &mut [u8], switch: &mut Switch) -> waiting::Key {
         let node = if source == Source::Host { self.node_for(bytes, switch) } else { None };
-        self.plane.waiting.key(source, bytes, node)
+        self.plane.waiting.key(self.snapshot.table.me(), source, bytes, node)
     }
 
     fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) -> Packet {

@@ -1,0 +1,54 @@
+//! What the switch hands on: packets for a tunnel, and packets for the host.
+
+use neap_core::{LinkId, NodeId};
+use neap_header::WORD;
+
+use crate::header::{Header, Slots, Trail};
+use crate::ip::IpPacket;
+use crate::tenant::Tenancy;
+
+/// A packet on its way into a tunnel.
+#[derive(Clone, Copy, Debug)]
+pub struct Outgoing<'a> {
+    pub header: Header<'a>,
+    /// The node at which the packet came into the network.
+    pub ingress: NodeId,
+    /// The header's tenant, as this node knows it.
+    pub tenancy: Tenancy,
+    pub trail: Trail<'a>,
+    pub slots: Slots<'a>,
+    pub payload: &'a [u8],
+}
+
+impl Outgoing<'_> {
+    /// The length of the datagram.
+    #[inline]
+    pub fn size(&self) -> usize {
+        self.header.size(self.trail.len() + self.slots.len()) + self.payload.len()
+    }
+
+    /// Appends the datagram to `out`.
+    #[inline]
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.header.encode(self.trail, self.slots, out);
+        out.extend_from_slice(self.payload);
+    }
+
+    /// The packet, less what keeps it from crossing whole a tunnel to `neighbour` that takes `limit` bytes. It can spare
+    /// empty slots, and on its last hop the tenant, which the egress works out anyway. There is none if that is too little.
+    #[cold]
+    pub fn squeezed(&self, limit: usize, neighbour: NodeId) -> Option<Self> {
+        let mut packet = *self;
+        packet.header.tenant.take_if(|_| neighbour == self.header.dest);
+        let kept = self.slots.len().checked_sub(packet.size().saturating_sub(limit).div_ceil(WORD))?;
+        self.slots.waypoints().next().is_none().then_some(Self { slots: Slots::Empty(kept), ..packet })
+    }
+}
+
+/// Where packets go.
+pub trait Output {
+    /// Offers a packet to a link, and gives its size there, with the outer headers.
+    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize;
+    /// Hands a packet to this host.
+    fn deliver(&mut self, packet: &IpPacket<'_>);
+}

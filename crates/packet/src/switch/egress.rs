@@ -1,0 +1,114 @@
+//! Hands the host the packets that have reached this node.
+
+use neap_core::{NodeId, PathLabel, Time};
+
+use super::Switch;
+use crate::fate::Fate;
+use crate::header::{DataPacket, Header};
+use crate::ip::IpPacket;
+use crate::mss;
+use crate::outgoing::Output;
+use crate::protection::Carried;
+use crate::traffic::Arrived;
+use crate::view::View;
+
+impl Switch {
+    #[inline(always)]
+    pub(super) fn egress(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        sender: NodeId,
+        packet: DataPacket<'_>,
+        output: &mut impl Output,
+    ) -> Fate {
+        let (header, ingress, relays) = (packet.header, packet.ingress(sender), packet.relays());
+        let Ok(mut inner) = IpPacket::parse(packet.inner) else { return Fate::Malformed };
+        if header.options.has_unknown_critical() {
+            return Fate::Malformed;
+        }
+        if header.path == PathLabel::UNKNOWN && Carried::is_in(&inner) {
+            self.open_carrier(now, view, ingress, &inner, output);
+            return Fate::Ignored;
+        }
+        let fate = match header.is_test() {
+            true => Fate::Ignored,
+            false => self.deliver(now, view, (ingress, relays), &header, &mut inner, output),
+        };
+        self.recorder.count_arrival(now, Arrived { ingress, header, packet: &inner, fate });
+        fate
+    }
+
+    /// Acts on a packet that is only a message to this node.
+    #[cold]
+    fn open_carrier(
+        &self,
+        now: Time,
+        view: View<'_>,
+        from: NodeId,
+        carrier: &IpPacket<'_>,
+        output: &mut impl Output,
+    ) {
+        let outbound = &self.recorder.sessions().outbound;
+        match Carried::read(carrier) {
+            Some((Carried::Report(report), _)) => outbound.take_report(from, report),
+            Some((Carried::Refusal { egress, session }, _)) => outbound.end(egress, session),
+            Some((Carried::Questions(address), rest)) => {
+                self.answer(now, view, (from, address), rest, output)
+            }
+            Some((Carried::Answers, rest)) => self.take_answers(now, from, rest),
+            None => {}
+        }
+    }
+
+    /// Judges again a packet that has arrived here, and was refused for its source. Its arrival is counted already.
+    pub fn redeliver(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        sender: NodeId,
+        packet: DataPacket<'_>,
+        output: &mut impl Output,
+    ) -> Fate {
+        let (header, ingress, relays) = (packet.header, packet.ingress(sender), packet.relays());
+        let Ok(mut inner) = IpPacket::parse(packet.inner) else { return Fate::Malformed };
+        let fate = self.deliver(now, view, (ingress, relays), &header, &mut inner, output);
+        self.recorder.count_second_try(now, Arrived { ingress, header, packet: &inner, fate });
+        fate
+    }
+
+    /// A packet that is refused stays as it is, as it may wait and be tried again.
+    #[inline]
+    fn deliver(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        (ingress, relays): (NodeId, u8),
+        header: &Header<'_>,
+        inner: &mut IpPacket<'_>,
+        output: &mut impl Output,
+    ) -> Fate {
+        let Some(tenancy) = self.recorder.check_leaving(inner) else { return Fate::Forbidden };
+        let server = match self.border.leave(view, ingress, inner) {
+            Ok(server) => server,
+            Err(fate) => return fate,
+        };
+        if header.options.is_protected()
+            && let Some(fate) = self.eliminate(now, view, ingress, header.options, inner, output)
+        {
+            return fate;
+        }
+        inner.catch_up(relays, header.tos);
+        if !tenancy.is_none() {
+            self.recorder.allow_errors(inner);
+        }
+        self.recorder.note_anycast(now, server.is_anycast, inner);
+        if server.is_anycast {
+            self.recorder.serve(now, view, ingress, inner);
+        }
+        self.recorder.note_end(ingress, inner);
+        mss::clamp(inner, view.tcp_mtu);
+        output.deliver(inner);
+        Fate::Delivered
+    }
+}

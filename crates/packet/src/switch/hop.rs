@@ -1,0 +1,64 @@
+//! Chooses the link that a packet leaves by, and the slots that it leaves with.
+
+use neap_core::{LinkId, NodeId, Table, Verdict};
+
+use crate::fate::Fate;
+use crate::header::{Header, ShortTag, Slots, Trail};
+use crate::outgoing::Outgoing;
+use crate::tenant::Tenancy;
+
+/// A packet that follows the vector gets room for this many relays, and as much again from a relay that finds none.
+/// That is enough from a leaf to a leaf, with two relays between their gateways.
+const ROOM: usize = 4;
+
+/// A packet's way to the next node.
+#[derive(Clone, Copy)]
+pub(super) struct Hop<'a> {
+    pub link: LinkId,
+    pub tag: ShortTag,
+    pub slots: Slots<'a>,
+    /// The link is the packet's waypoint.
+    pub on_detour: bool,
+}
+
+impl<'a> Hop<'a> {
+    /// The first of the `slots` is this node's. If its waypoint cannot be followed, the packet loses the others too.
+    #[inline(always)]
+    pub fn choose(table: &Table, dest: NodeId, trail: Trail<'_>, slots: Slots<'a>) -> Result<Self, Fate> {
+        let (waypoint, rest) = slots.split_first().filter(|(_, rest)| rest.len() <= Slots::MOST).unzip();
+        match table.forward(dest, waypoint.flatten(), trail.nodes()) {
+            Verdict::Send { link, tag, on_detour } => {
+                let slots = match rest {
+                    Some(rest) if on_detour || waypoint == Some(None) => rest,
+                    Some(rest) => Slots::Empty(rest.len()),
+                    None if table.port(link).is_some_and(|port| port.neighbour == dest) => Slots::NONE,
+                    None => Slots::Empty(ROOM),
+                };
+                Ok(Self { link, tag: tag.into(), slots, on_detour })
+            }
+            // A host has no better route to a part of its own node's prefix, and would only send the packet back.
+            Verdict::Deliver | Verdict::NoRoute => Err(Fate::NoRoute),
+            Verdict::Revisit => Err(Fate::Revisit),
+            Verdict::NoTransit => Err(Fate::NoTransit),
+        }
+    }
+
+    /// For a packet that starts here, and is to take these links if there are any.
+    #[inline(always)]
+    pub fn first(table: &Table, dest: NodeId, links: &'a [LinkId]) -> Result<Self, Fate> {
+        Self::choose(table, dest, Trail::default(), Slots::Chosen(links))
+    }
+
+    /// The packet with which this node starts on the hop.
+    #[inline(always)]
+    pub fn start(
+        self,
+        table: &Table,
+        header: Header<'a>,
+        tenancy: Tenancy,
+        payload: &'a [u8],
+    ) -> Outgoing<'a> {
+        let header = Header { tag: self.tag, ..header };
+        Outgoing { header, ingress: table.me(), tenancy, trail: Trail::default(), slots: self.slots, payload }
+    }
+}

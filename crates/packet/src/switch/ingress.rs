@@ -1,0 +1,166 @@
+//! Takes the host's packets into the overlay, and writes their headers.
+
+use neap_core::{LinkId, NodeId, PathLabel, Time};
+use neap_header::Rule;
+
+use super::Switch;
+use super::hop::Hop;
+use crate::border::Server;
+use crate::dissect::Dissection;
+use crate::fate::Fate;
+use crate::header::Header;
+use crate::ip::IpPacket;
+use crate::options::{Options, Stamp};
+use crate::outgoing::{Outgoing, Output};
+use crate::view::View;
+use crate::{icmp, mss};
+
+impl Switch {
+    /// Takes an IP packet from the host.
+    pub fn ingress(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        packet: &mut [u8],
+        output: &mut impl Output,
+    ) -> Fate {
+        let Ok(mut inner) = IpPacket::parse(packet) else { return Fate::Malformed };
+        let Some(tenancy) = self.recorder.check_entering(view, &mut inner) else {
+            if matches!(self.border.enter(view, &inner), Err(Fate::Ignored)) {
+                return Fate::Ignored;
+            }
+            self.count_unsent(now, view, packet);
+            return Fate::Forbidden;
+        };
+        mss::clamp(&mut inner, view.tcp_mtu);
+        let dest = match self.destination(now, view, &inner) {
+            Ok(dest) => dest,
+            Err(Fate::NoRoute) if self.recorder.holds(&inner) => return Fate::Ignored,
+            Err(fate) => return fate,
+        };
+        if !tenancy.is_none() {
+            self.recorder.allow_errors(&inner);
+        }
+        let dissection = Dissection::of(&inner);
+        let detours = view.table.detours(dest);
+        let mut placed = self.recorder.place(now, dest, &dissection, tenancy, detours);
+        let mut protection =
+            placed.class.is_protected().then(|| self.protect(now, view, &mut placed, &inner));
+        let hop = Hop::first(view.table, dest, placed.links);
+        if !placed.links.is_empty() {
+            self.recorder.count_detour(hop.is_ok_and(|hop| hop.on_detour));
+        }
+        let hop = match hop {
+            Ok(hop) => hop,
+            Err(fate) => return fate,
+        };
+        let (path, stamp) = self.recorder.count_departure(now, &placed, &inner);
+        let mut room = [0; Stamp::SIZE];
+        let mut options = stamp.map_or(Options::NONE, |stamp| stamp.write(&mut room));
+        if let Some(all) = &mut protection {
+            all.add(options);
+            options = all.as_options();
+        }
+        let header = Header {
+            tag: hop.tag,
+            dest,
+            priority: placed.class.priority(),
+            path,
+            tos: inner.tos(),
+            ttl: inner.ttl(),
+            rule: Rule::AnyPath,
+            flow: self.recorder.label_flow(&dissection),
+            tenant: tenancy.number,
+            options,
+        };
+        let packet = hop.start(view.table, header, tenancy, inner.bytes());
+        let size = self.send(now, hop.link, &packet, output);
+        self.recorder.count_tenant(tenancy, size);
+        self.recorder.count_flow(now, placed, &dissection, size);
+        if placed.class.is_protected() {
+            self.follow_with_copy(now, view, &placed, (&packet, size), output);
+        }
+        if let Some(test) = detours.and_then(|it| it.test.as_ref())
+            && (test.flow == Some(placed.flow)
+                || placed.is_first() && dissection.kinds(header.priority).any(|it| test.or_any.contains(&it)))
+        {
+            self.test_path(now, view, &test.links, (&packet, &inner), output);
+        }
+        Fate::Originated
+    }
+
+    /// Sends the likeness of a packet along `links`, if a [`PathTest`](neap_core::PathTest) is due for one.
+    #[cold]
+    fn test_path(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        links: &[LinkId],
+        (model, inner): (&Outgoing<'_>, &IpPacket<'_>),
+        output: &mut impl Output,
+    ) {
+        let options = model.header.options.for_test();
+        let header = Header { path: PathLabel::TEST, options: options.as_options(), ..model.header };
+        if !self.recorder.count_test(now, header, inner) {
+            return;
+        }
+        let mut bytes = inner.bytes().to_vec();
+        if let Ok(hop @ Hop { on_detour: true, .. }) = Hop::first(view.table, header.dest, links)
+            && let Ok(mut blank) = IpPacket::parse(&mut bytes)
+        {
+            self.recorder.count_detour(true);
+            blank.blank_payload();
+            output.send(hop.link, &hop.start(view.table, header, model.tenancy, blank.bytes()));
+        }
+    }
+
+    /// The node that a packet from the host is for. With an anycast address, that is the node which has its connection.
+    #[inline]
+    pub fn destination(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>) -> Result<NodeId, Fate> {
+        let server = self.border.enter(view, packet)?;
+        self.recorder.note_anycast(now, server.is_from_anycast, packet);
+        if server.is_from_anycast {
+            self.recorder.note_end(view.table.me(), packet);
+        }
+        let server = self.recorder.node_or_standby(now, view, server, packet);
+        Ok(match server {
+            // What this node serves itself must not start a new trail to another.
+            Server { node, is_anycast: true, .. } if node != view.table.me() => {
+                let anycast = view.prefixes.anycast(packet.destination());
+                if anycast.is_some_and(|it| it.is_undecided && !self.recorder.is_running(now, it, packet)) {
+                    return Err(Fate::NoRoute);
+                }
+                let found =
+                    anycast.map_or(Some(node), |it| self.recorder.anycast_node(now, it, node, packet));
+                found.ok_or(Fate::NoRoute)?
+            }
+            server => server.node,
+        })
+    }
+
+    /// Counts a packet of the host's as lost, because it is dropped here without having been sent.
+    pub fn count_unsent(&mut self, now: Time, view: View<'_>, packet: &mut [u8]) {
+        if let Ok(inner) = IpPacket::parse(packet)
+            && view.prefixes.lookup(inner.destination()) != Some(view.table.me())
+        {
+            self.recorder.count_unsent(now, view, &inner);
+        }
+    }
+
+    /// Takes a packet from the host that found no route, and tells its sender if nobody has that address.
+    /// During a repair senders only lose packets.
+    pub fn refuse(&mut self, now: Time, view: View<'_>, packet: &mut [u8], output: &mut impl Output) {
+        let Ok(inner) = IpPacket::parse(packet) else { return };
+        let address = inner.destination();
+        let unused = view.prefixes.lookup(address).is_none_or(|node| node == view.table.me());
+        // The error comes from that address, as the host would drop one that claimed to be from itself.
+        if unused
+            && !view.prefixes.awaits(address)
+            && self.errors.allow(now)
+            && icmp::answer(icmp::HOST_UNREACHABLE, &inner, &[address], &mut self.error)
+            && let Ok(error) = IpPacket::parse(&mut self.error)
+        {
+            output.deliver(&error);
+        }
+    }
+}
