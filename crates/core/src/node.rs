@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::link::{Allowances, Link};
 use crate::vector::{Lane, Vector};
 use crate::wire::{Body, Era, MAX_HOPS, MAX_SEGMENT, Message, Notice, Probe, Purpose, Traits};
-use crate::{Capabilities, Ended, Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
+use crate::{Ended, Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
 
 /// How long a reading of the flows or of a link's senders is reused. Each reading scans a table of the
 /// forwarding plane, which is too slow to do at every call.
@@ -102,7 +102,7 @@ impl Node<'_> {
         Some(Traits {
             loss_price: self.links[link.index()].as_ref()?.loss_price(),
             uplink: self.usage(link)?.uplink.map(|id| id.0),
-            drops_repair: !self.vector.table.port(link)?.capabilities.has(Capabilities::EXTENDED_HEADER),
+            drops_repair: false,
         })
     }
 

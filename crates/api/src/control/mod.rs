@@ -376,6 +376,8 @@ pub enum PeerState {
     Unresolved,
     /// No neighbour answers.
     Searching,
+    /// The neighbour that last answered runs a version before 0.4.1.
+    TooOld,
     /// The neighbour answers, and the policy revokes its id.
     Revoked,
     /// The neighbour answers, but has yet to accept the revocations in this node's policy.

@@ -80,6 +80,8 @@ const NEXT_STEP: f64 = 1.25;
 #[derive(Clone)]
 pub(crate) struct Link {
     pub epoch: Option<Epoch>,
+    /// The last greeting came from a version that is too old, with which no epoch begins.
+    pub is_outdated: bool,
     pub carrier: bool,
     pub drained: bool,
     pub capacity: Capacity,
@@ -171,6 +173,7 @@ impl Link {
     pub fn new(now: Time, nonce: u64, capacity: Option<Rate>, rival: Option<RivalCost>) -> Self {
         Self {
             epoch: None,
+            is_outdated: false,
             carrier: true,
             drained: false,
             // The rivals' costs read the tunnel's queue, which a pace would hide.
@@ -205,6 +208,10 @@ impl Link {
 
     /// Takes a greeting that does not end the present epoch.
     pub fn greeted(&mut self, now: Time, greeting: &Greeting, hello: &Hello, arrived: Time) -> Greeted {
+        self.is_outdated = !greeting.capabilities.has(Capabilities::REQUIRED);
+        if self.is_outdated {
+            return Greeted::Nothing;
+        }
         // A neighbour that has yet to enter our epoch needs a fresh echo to do so.
         if !self.epoch.as_ref().is_some_and(|epoch| epoch.confirmed) {
             let (stamp, arrived) = (hello.stamp, arrived.0 as u32);

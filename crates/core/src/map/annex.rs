@@ -34,7 +34,6 @@ pub(super) fn own_annex(now: Time, vector: &Vector) -> Annex {
     let served = vector.served_groups(now).filter(|_| vector.table.transit);
     let divided = vector.divided_groups(now).into_iter().map(|group| (group, GroupState::Divided));
     Annex {
-        needs_all_routes: vector.has_neighbour_without_groups(),
         groups: served.chain(divided).take(MAX_HOPS).collect(),
         inward: vector.inward_tunnels().take(if vector.is_in_group() { MAX_HOPS } else { 0 }).collect(),
         ..Annex::default()

@@ -12,7 +12,7 @@ use super::{Newcomer, Owner, Watchers};
 use crate::node::Node;
 use crate::vector::Lane;
 use crate::wire::{Age, Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
-use crate::{Capabilities, LinkId, Metric, NodeId, Rate, Span, Time};
+use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
 
 /// The longest that a claim waits for its link's capacity to be measured. The ingress moves its flows 1.8 s
 /// after its first grant, so a claim that waits this long can still join that change.
@@ -176,8 +176,8 @@ impl Owner {
         // would be a flap. An ingress that sends nothing by this node's route has no such flows, and flows that
         // have begun since are none.
         let barred = if claim.elasticity == Elasticity::Repair {
-            // Repair packets have left no link, but version 0.3.0 would drop them.
-            node.vector.table.port(link).is_none_or(|it| !it.capabilities.has(Capabilities::EXTENDED_HEADER))
+            // Repair packets have left no link.
+            false
         } else {
             let ago_on_arrival = latest - node.vector.changed(probe.dest) - MEASURED_WITHIN;
             let would_return = node.vector.has_left(now, probe.dest, link, claim.gain == 0.0)

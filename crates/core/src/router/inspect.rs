@@ -72,6 +72,11 @@ impl Router {
         self.links[link.index()].as_ref().expect("the link exists").view(now)
     }
 
+    /// Whether the link stays down because its last greeting came from a version before 0.4.1.
+    pub fn is_outdated(&self, link: LinkId) -> bool {
+        self.links.get(link.index()).and_then(Option::as_ref).is_some_and(|link| link.is_outdated)
+    }
+
     /// The worst that the link has shown since the last call.
     pub fn take_observed(&mut self, link: LinkId) -> Observed {
         self.link_mut(link).map(|link| std::mem::take(&mut link.observed)).unwrap_or_default()

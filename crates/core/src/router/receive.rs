@@ -24,6 +24,10 @@ impl Router {
         let arrival = Arrival { at: arrival.at.min(now), ..arrival };
         if let Some((greeting, hello)) = packet.greeting.zip(packet.hello) {
             self.greeted(now, id, &greeting, &hello, arrival.at);
+            // The gate must not wait for a neighbour that will never be let in.
+            if self.is_outdated(id) {
+                return;
+            }
         }
         let is_gate_waiting = self.is_gate_waiting();
         if is_gate_waiting {

@@ -5,7 +5,7 @@ use super::outbox::{Outbox, Urgency};
 use super::{SAME_NEWS, Vector};
 use crate::link::HELLO_INTERVAL;
 use crate::wire::{MAX_SEGMENT, Message, Update};
-use crate::{Capabilities, LinkId, Metric, Span, Time};
+use crate::{LinkId, Metric, Span, Time};
 
 /// The map queues no more messages on a link once this many of them wait. The rest wait in the map
 /// itself, where a newer list replaces the older.
@@ -159,19 +159,17 @@ impl Vector {
 
     /// Adds updates until the segment has `limit` bytes. They are the link's repairs, or else its news.
     fn fill_updates(&mut self, now: Time, link: LinkId, are_repairs: bool, limit: usize, out: &mut Vec<u8>) {
-        let knows_groups = self.table.port(link).is_some_and(|it| it.capabilities.has(Capabilities::GROUPS));
         let Self { peers, dests, .. } = self;
         let Outbox { repairs, news, editions, surcharge, hides_group, .. } = &mut peers[link.index()].outbox;
         let slots = if are_repairs { repairs } else { news };
         Update::encode_run(out, limit, || {
-            let slot =
-                std::iter::from_fn(|| slots.pop()).find(|&it| knows_groups || !dests[it].is_group())?;
+            let slot = slots.pop()?;
             let dest = &dests[slot];
             let edition =
                 (dest.announced != Metric::INFINITE && editions.remove(slot)).then_some(dest.edition);
             let (metric, label, settle) = (dest.announced + *surcharge, dest.label, dest.settle_until - now);
             let after_failure = now.max(dest.mended_until + SAME_NEWS) < dest.settle_until;
-            let scope = dest.scope.filter(|_| knows_groups && !*hides_group);
+            let scope = dest.scope.filter(|_| !*hides_group);
             Some((scope, Update { dest: dest.id, metric, label, settle, after_failure, edition }))
         });
     }

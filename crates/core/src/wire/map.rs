@@ -46,10 +46,10 @@ impl GroupState {
     }
 }
 
-/// What a list says about groups of leaves, and for protected flows. Version 0.3.0 sends none, and drops it as a relay.
+/// What a list says about groups of leaves, and for protected flows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Annex {
-    /// The node has a neighbour that knows no groups, and so needs a route to every leaf.
+    /// The node has a neighbour that knows no groups, and so needs a route to every leaf. Only version 0.4.1 can say so.
     pub needs_all_routes: bool,
     /// The groups that the node is a gateway of, each with what it finds of the group.
     pub groups: Vec<(NodeId, GroupState)>,
@@ -68,7 +68,7 @@ pub struct Traits {
     pub loss_price: Metric,
     /// The lowest of the links that share an uplink with this one, which may be itself.
     pub uplink: Option<LinkId>,
-    /// The far end is of version 0.3.0.
+    /// The far end drops copies. Only version 0.4.1 can have such a neighbour.
     pub drops_repair: bool,
 }
 

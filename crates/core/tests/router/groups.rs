@@ -139,23 +139,6 @@ fn a_site_that_splits_announces_each_leaf_and_stops_again_without_a_loss() {
 }
 
 #[test]
-fn a_node_that_knows_no_groups_gets_a_route_to_every_leaf_and_the_others_lose_nothing() {
-    let mut net = site(2);
-    let old = net.add_node();
-    net.join(old, FAR, 1);
-    for end in [net.end(old, FAR), net.end(FAR, old)] {
-        net.tunnel(end).hides_capabilities = true;
-    }
-    let others = [0, 1, 2, 3, FAR, FAR_LEAF];
-    run_routed(&mut net, 2_000, &others, FIRST);
-    net.assert_routed();
-    run_routed(&mut net, 200_000, &[old, FAR_LEAF], FIRST);
-    net.nodes[old].stopped = true;
-    run_routed(&mut net, 200_000, &others, FIRST);
-    assert!(!is_in_the_map(&net, FIRST));
-}
-
-#[test]
 fn a_leaf_with_a_long_tunnel_has_a_route_of_its_own_and_leaves_its_site_closed() {
     let mut net = site(2);
     net.join(FAR, FIRST, 8);

@@ -28,8 +28,6 @@ pub struct Tunnel {
     clockless: bool,
     /// Probes and notices are taken out of what it carries.
     pub loses_probes: bool,
-    /// Greetings lose their capabilities, as if they came from version 0.3.0.
-    pub hides_capabilities: bool,
     pub tap: Vec<Vec<u8>>,
     pub data_sent: Count,
     pub data_received: Count,
@@ -119,14 +117,6 @@ fn without_clock(datagram: &[u8]) -> Vec<u8> {
     if let Some(hello) = &mut packet.hello {
         hello.clock = None;
     }
-    packet.encode(&mut out);
-    out
-}
-
-fn without_capabilities(datagram: Vec<u8>) -> Vec<u8> {
-    let (Ok(mut packet), mut out) = (Packet::decode(&datagram), Vec::new()) else { return datagram };
-    let Some(greeting) = &mut packet.greeting else { return datagram };
-    greeting.capabilities = neap_core::Capabilities::NONE;
     packet.encode(&mut out);
     out
 }
@@ -333,9 +323,6 @@ impl Net {
                 tunnel.count_control(&datagram);
                 if tunnel.clockless {
                     datagram = without_clock(&datagram);
-                }
-                if tunnel.hides_capabilities {
-                    datagram = without_capabilities(datagram);
                 }
                 if tunnel.loses_probes {
                     datagram = without_probes(datagram);

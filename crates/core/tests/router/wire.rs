@@ -690,5 +690,5 @@ fn padding_has_these_bytes_and_is_no_control_packet() {
 #[test]
 fn a_greeting_that_ends_after_its_nonces_has_no_capabilities() {
     let datagram = hex("11 00000000 01 12 0102 0000000000000005 0000000000000006");
-    assert_eq!(Packet::decode(&datagram).unwrap().greeting.unwrap().capabilities, Capabilities::NONE);
+    assert_eq!(Packet::decode(&datagram).unwrap().greeting.unwrap().capabilities, Capabilities(0));
 }

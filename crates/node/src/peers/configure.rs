@@ -147,6 +147,7 @@ impl Peers {
             sizing: Sizing::default(),
             mark_tests: MarkTests::default(),
             next_sizing: Time(0),
+            is_outdated: false,
             mtu_limit: None,
             next_mtu_check: now,
             path_room: None,

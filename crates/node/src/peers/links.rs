@@ -206,6 +206,14 @@ impl Peers {
                 let offers = dialer.offer_data_keys(now, guard, life, sent);
                 peer.send_whole(&mut cx.out, up, offers);
             }
+            let was_outdated = std::mem::replace(&mut peer.is_outdated, cx.router.is_outdated(link));
+            if peer.is_outdated && !was_outdated {
+                let name = Plain(&peer.name);
+                cx.log.link(
+                    now,
+                    format_args!("{name}: stays down, as it runs a version before 0.4.1; upgrade it"),
+                );
+            }
             peer.scout(now, &mut cx.out, &mut self.scouts, ask_every);
             peer.fragmenter.count_lost(now, &cx.plane);
             if up {

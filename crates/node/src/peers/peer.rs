@@ -52,6 +52,8 @@ pub struct Peer {
     pub mark_tests: MarkTests,
     /// When its last probes will have passed. More before then would flood a slow tunnel, and make it look narrow.
     pub next_sizing: Time,
+    /// As [`Router::is_outdated`](neap_core::Router::is_outdated) when that was last asked.
+    pub(super) is_outdated: bool,
     /// The largest datagram that the kernel sends whole, while the tunnel has larger ones, and when to ask it again.
     pub mtu_limit: Option<usize>,
     pub next_mtu_check: Time,
@@ -200,6 +202,7 @@ impl Peer {
             Way::Interface { found: Some(Interface { running: false, .. }), .. } => PeerState::Down,
             Way::Interface { found: Some(Interface { addressed: false, .. }), .. } => PeerState::NoAddress,
             _ if in_epoch => PeerState::Up,
+            _ if self.is_outdated => PeerState::TooOld,
             Way::Encrypted(dialer) if dialer.locator.unresolved.is_some() => PeerState::Unresolved,
             _ => PeerState::Searching,
         }

@@ -3,10 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use neap_core::Span;
+use neap_api::control::PeerState;
+use neap_core::{Capabilities, Span};
 use neap_packet::{contents, kind, legacy};
 
-use crate::network::Network;
+use crate::network::{Network, withhold};
 
 const CHAIN: [(usize, usize); 4] = [(1, 2), (2, 3), (3, 4), (4, 5)];
 /// With its IPv4 and UDP headers, this fills the default `mtu`.
@@ -68,4 +69,24 @@ fn any_mix_of_layouts_delivers_everything_with_the_right_ttl() {
         let expired = [2, 3, 4, 5].map(|node| network.status(node).counters.data.ttl_drops > 0);
         assert_eq!((network[too_low].arrived.len(), expired), (0, [false, false, true, false]), "{mix:04b}");
     }
+}
+
+#[test]
+fn a_tunnel_to_a_version_before_that_stays_down_and_says_why_until_it_is_upgraded() {
+    let mut network = Network::running(4, &[(1, 2), (2, 3), (2, 4)]);
+    network.wire(4, 2).alter(|it| withhold(Capabilities(0x40), it));
+    network.restart(4);
+    // A relay that restarts does not wait for such a neighbour any longer than for a dead one.
+    network.crash(2);
+    network.start(2);
+    network.run_for(Span::secs(5));
+    let stream = network.stream(1, 3, 4);
+    network.run_for(Span::secs(20));
+    let states = |network: &mut Network| [network.peer(2, "to4").state, network.peer(4, "to2").state];
+    assert_eq!(
+        (states(&mut network), network.lost(&[stream])),
+        ([PeerState::TooOld, PeerState::Searching], 0)
+    );
+    network.wire(4, 2).alter(|_| {});
+    network.until("it is up", |network| states(network) == [PeerState::Up; 2]);
 }

@@ -41,10 +41,6 @@ impl Vector {
         self.slot(node).is_some_and(|slot| self.dests[slot].scope.is_some())
     }
 
-    pub fn has_neighbour_without_groups(&self) -> bool {
-        self.neighbours().any(|(.., port)| !port.capabilities.has(Capabilities::GROUPS))
-    }
-
     /// The tunnels that lead to this leaf, as its gateways have described them.
     pub fn inward_tunnels(&self) -> impl Iterator<Item = Adjacency> {
         self.peers
@@ -85,10 +81,9 @@ impl Vector {
         if has_lasted { self.straddled_groups() } else { BTreeSet::new() }
     }
 
-    /// Whether every neighbour knows groups, and is within that distance.
+    /// Whether every neighbour is within that distance.
     fn fits_group(&self, limit: Metric) -> bool {
-        !self.has_neighbour_without_groups()
-            && self.neighbours().all(|(_, peer, _)| Metric::from(peer.outbox.distance) <= limit)
+        self.neighbours().all(|(_, peer, _)| Metric::from(peer.outbox.distance) <= limit)
     }
 
     fn may_join(&self, now: Time) -> bool {
