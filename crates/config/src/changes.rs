@@ -39,6 +39,8 @@ impl Config {
             change_log,
             encryption,
             peers,
+            seeds,
+            directed_peers: _,
             policy_keys,
             policy: _,
             carried: _,
@@ -84,6 +86,7 @@ impl Config {
         }
         let free = [
             ("policy_keys", *policy_keys != old.policy_keys),
+            ("seeds", *seeds != old.seeds),
             ("name", *name != old.name),
             ("site", *site != old.site),
             ("addresses", *addresses != old.addresses),

@@ -11,8 +11,8 @@ use neap_core::{NodeId, Record, Roles};
 use neap_packet::{Class, Filter, Refusal, Tenant};
 
 use crate::exit_check::ExitCheck;
-use crate::peer::{Encryption, PeerConfig, PeerKind};
-use crate::policy::{Policy, Signer};
+use crate::peer::{Encryption, PeerConfig, PeerKind, Seed};
+use crate::policy::{Directory, Policy, Signer};
 use crate::tenants;
 
 /// `neap fleet` replaces or removes a file only if it begins like this, and has a name and an id that the ids file knows
@@ -26,6 +26,7 @@ pub const DEFAULT_MTU: u16 = 1350;
 /// TCP has no need of so much, and sends nearly all full packets. This leaves it room for a trail of 18 nodes.
 pub(crate) const DEFAULT_TCP_MTU: u16 = 1320;
 pub const DEFAULT_METRICS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 6327);
+pub(crate) const NO_ID: NodeId = NodeId(0);
 pub const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 
 /// The history's place in `state_dir`. It has the id in its name, since a disk may be cloned from another node's, or shared with it.
@@ -36,6 +37,7 @@ pub fn history_dir(id: NodeId) -> String {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Config {
     pub name: String,
+    /// It is [`NO_ID`] for as long as it is left to a directory.
     pub id: NodeId,
     /// Empty if there is none. It only groups nodes for people.
     pub site: String,
@@ -82,6 +84,10 @@ pub struct Config {
     pub change_log: Option<PathBuf>,
     pub encryption: Encryption,
     pub peers: Vec<PeerConfig>,
+    /// A file that has a list of them, even an empty one, leaves its encrypted tunnels to the policy's directory.
+    pub seeds: Option<Vec<Seed>>,
+    /// How many of the `peers` only the directory tells of.
+    pub directed_peers: usize,
     /// The keys whose policies this node accepts.
     pub policy_keys: Vec<Signer>,
     /// The policy that [`Settings`](crate::Settings) has worked into the other fields.
@@ -121,6 +127,20 @@ impl Config {
         !self.policy_keys.is_empty()
     }
 
+    pub fn lacks_id(&self) -> bool {
+        self.id == NO_ID
+    }
+
+    pub fn directory(&self) -> Option<&Directory> {
+        self.policy.as_ref()?.directory.as_ref()
+    }
+
+    /// It is false for a node with a policy of the first format, and a file that goes with that.
+    pub fn may_have_directory(&self) -> bool {
+        self.follows_policy()
+            && (self.seeds.is_some() || self.policy.as_ref().is_none_or(|it| it.directory.is_some()))
+    }
+
     /// Whether this node is to get its networks from a policy, and has none that lists it.
     pub fn lacks_its_networks(&self) -> bool {
         self.follows_policy()
@@ -146,7 +166,24 @@ impl Config {
             .chain(tenants::one_sided(&self.tenants))
             .chain(tenants::only_relayed(&self.tenants, &self.networks()).filter(|_| is_own))
             .chain(self.routing_warnings())
+            .chain(self.directory_warning())
             .collect()
+    }
+
+    /// Why other nodes would make no tunnel to this one.
+    pub fn directory_warning(&self) -> Option<String> {
+        let Some(place) = self.directory()?.places.get(&self.id) else {
+            return Some(format!(
+                "the policy has no node with the id {}, so it gives this one no tunnels",
+                self.id
+            ));
+        };
+        let own = self.encryption.key.as_ref().map(|it| it.public);
+        (!place.keys.is_empty() && own.is_none_or(|it| !place.keys.contains(&it))).then(|| {
+            "the policy has another `public_key` for this node, so its encrypted tunnels cannot come up; \
+             put the one that `neap keygen` prints here in the inventory, and apply that"
+                .into()
+        })
     }
 
     /// Those of the warnings that are not about tenants.

@@ -36,6 +36,12 @@ pub fn hide_keys(text: &str) -> String {
 pub struct PublicKey(pub [u8; 32]);
 
 impl PublicKey {
+    /// For a key that `neap fleet` has checked before it signed it. A directory has thousands, and packets wait while a
+    /// restarted daemon reads them.
+    pub(crate) fn parse_signed(text: &str) -> Option<Self> {
+        decode(text).map(Self)
+    }
+
     /// Refuses the few values that would make every shared secret zero.
     pub fn parse(text: &str) -> Option<Self> {
         let key = decode(text)?;

@@ -3,10 +3,12 @@
 mod changes;
 mod classes;
 mod config;
+mod directed;
 pub mod disk;
 mod exit_check;
 pub mod fleet;
 pub mod keys;
+mod numbering;
 mod outline;
 mod parse;
 mod parse_peers;
@@ -23,7 +25,7 @@ pub use self::config::{Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics
 pub use self::exit_check::ExitCheck;
 pub use self::outline::Whereabouts;
 pub use self::parse_peers::MAX_PEERS;
-pub use self::peer::{Bind, Encryption, Endpoint, PeerConfig, PeerKind};
+pub use self::peer::{Bind, Encryption, Endpoint, PeerConfig, PeerKind, Seed};
 pub use self::settings::Settings;
 pub use self::source::Error;
 pub use self::values::prefix;

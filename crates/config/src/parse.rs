@@ -14,9 +14,9 @@ use toml::Spanned;
 use super::classes::RawClass;
 use super::config::GENERATED;
 use super::config::{
-    Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_TCP_MTU, MAIN_TABLE, Metrics, PORT, Xdp, history_dir,
+    Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_TCP_MTU, MAIN_TABLE, Metrics, NO_ID, PORT, Xdp, history_dir,
 };
-use super::parse_peers::RawPeer;
+use super::parse_peers::{RawPeer, RawSeed};
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
 use super::policy::Signer;
 use super::source::{Error, Source, Text, read};
@@ -26,6 +26,8 @@ use crate::keys::{PrivateKey, hide_keys};
 
 /// WireGuard's own time between handshakes.
 const REKEY_SECONDS: u16 = 120;
+/// A node that follows a policy must have a place to store it.
+const POLICY_STATE_DIR: &str = "/var/lib/neap";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -71,6 +73,7 @@ struct RawConfig {
     rekey_seconds: Option<Spanned<i64>>,
     #[serde(default)]
     peer: Vec<Spanned<RawPeer>>,
+    seed: Option<Vec<RawSeed>>,
     #[serde(default)]
     class: Vec<Spanned<RawClass>>,
     #[serde(default)]
@@ -136,7 +139,8 @@ impl Source<'_> {
             })
         });
         let key_file = key_file.transpose()?.flatten();
-        if key_file.is_none() && raw.peer.iter().any(|peer| peer.get_ref().public_key.is_some()) {
+        let needs_key = raw.seed.is_some() || raw.peer.iter().any(|peer| peer.get_ref().public_key.is_some());
+        if key_file.is_none() && needs_key {
             let remedy =
                 "run `neap keygen`, and add private_key_file = \"/etc/neap/private.key\" above any [[peer]]";
             return Err(self.error(None, format!("private_key_file is missing; {remedy}")));
@@ -191,8 +195,11 @@ impl Source<'_> {
         let encryption = self.encryption(&raw)?;
         let name =
             self.check("name", &raw.name.ok_or_else(|| missing("name", "\"fra-01\""))?, |n| node_name(n))?;
-        let id =
-            NodeId(self.check("id", &raw.id.ok_or_else(|| missing("id", "1"))?, within(1..=u16::MAX))?);
+        let id = match &raw.id {
+            Some(id) => NodeId(self.check("id", id, within(1..=u16::MAX))?),
+            None if raw.seed.is_some() => NO_ID,
+            None => return Err(missing("id", "1")),
+        };
         let mtu = raw.mtu.as_ref().map(|mtu| self.check("mtu", mtu, within(1280..=9000))).transpose()?;
         let tenants = self.tenants(&raw.tenant)?;
         let policy_keys =
@@ -243,10 +250,14 @@ impl Source<'_> {
             tenants,
             state_dir: raw
                 .state_dir
-                .map_or(Ok(None), |it| self.check("state_dir", &it, |it| self.directory(it, id)))?,
+                .map_or(Ok((!policy_keys.is_empty()).then(|| POLICY_STATE_DIR.into())), |it| {
+                    self.check("state_dir", &it, |it| self.state_dir(it, id))
+                })?,
             control_socket: file("control_socket", raw.control_socket)?,
             change_log: file("change_log", raw.change_log)?,
             peers: self.peers(&raw.peer, &device)?,
+            seeds: raw.seed.map(|seeds| seeds.iter().map(|it| self.seed(it)).collect()).transpose()?,
+            directed_peers: 0,
             device,
             policy_keys,
             policy: None,
@@ -254,6 +265,13 @@ impl Source<'_> {
             is_generated: false,
             version: 0,
         };
+        if config.seeds.is_some() && !config.follows_policy() {
+            let remedy = "add a line such as policy_keys = [\"ed25519:...\"] above any [[seed]]";
+            return Err(self.error(
+                None,
+                format!("policy_keys is missing, and seeds serve only to fetch a policy; {remedy}"),
+            ));
+        }
         if config.follows_policy() && config.state_dir.is_none() {
             let remedy = "add a line such as state_dir = \"/var/lib/neap\"";
             return Err(
@@ -271,7 +289,7 @@ impl Source<'_> {
 
     /// A relative one starts at the configuration's, so that it is the same wherever a command is typed. Before 0.3.0 it
     /// started at the working directory, and state that is only there is not left behind.
-    fn directory(&self, text: &str, id: NodeId) -> Result<Option<PathBuf>, String> {
+    fn state_dir(&self, text: &str, id: NodeId) -> Result<Option<PathBuf>, String> {
         if text.trim().starts_with('~') {
             return Err("begins with `~`, which only a shell knows; write the path out".into());
         }

@@ -6,7 +6,7 @@ use neap_api::text::Plain;
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::peer::{Bind, DEFAULT_PORT, Endpoint, PeerConfig, PeerKind};
+use super::peer::{Bind, DEFAULT_PORT, Endpoint, PeerConfig, PeerKind, Seed};
 use super::source::{Error, Source, Text};
 use super::values::{bandwidth, interface_name, node_name};
 use crate::keys::PublicKey;
@@ -36,7 +36,21 @@ pub(super) struct RawPeer {
     bandwidth: Option<Spanned<toml::Value>>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[seed]] table")]
+pub(super) struct RawSeed {
+    endpoint: Text,
+    public_key: Text,
+}
+
 impl Source<'_> {
+    pub(super) fn seed(&self, raw: &RawSeed) -> Result<Seed, Error> {
+        Ok(Seed {
+            key: self.check("seed.public_key", &raw.public_key, |it| public_key(it))?,
+            endpoint: self.check("seed.endpoint", &raw.endpoint, |it| endpoint(it))?,
+        })
+    }
+
     pub(super) fn peers(&self, raw: &[Spanned<RawPeer>], device: &str) -> Result<Vec<PeerConfig>, Error> {
         if raw.len() > MAX_PEERS {
             return Err(self.error(None, format!("peer: there are {}; keep at most {MAX_PEERS}", raw.len())));
@@ -104,20 +118,13 @@ impl Source<'_> {
         device: &str,
         ends: &mut Ends,
     ) -> Result<(String, PeerKind), Error> {
-        let endpoint = endpoint.map(|endpoint| {
-            self.check("peer.endpoint", endpoint, |text| {
-                let forms = "\"192.0.2.1\", \"[2001:db8::1]:6328\" or \"lon-03.example.net:6328\"";
-                Endpoint::parse(text, DEFAULT_PORT)
-                    .ok_or(format!("is no host to call; write one like {forms}"))
-            })
-        });
-        let endpoint = endpoint.transpose()?;
+        let endpoint =
+            endpoint.map(|it| self.check("peer.endpoint", it, |it| self::endpoint(it))).transpose()?;
         let bind =
             bind.map(|it| self.check("peer.bind", it, |it| Bind::parse(it, endpoint.as_ref(), device)));
         let (host, bind) = (endpoint.as_ref().map(|endpoint| endpoint.host.clone()), bind.transpose()?);
         let mut claim = |text: &str, besides: Option<PublicKey>| {
-            let key = PublicKey::parse(text)
-                .ok_or("is no public key; use the line that `neap keygen` prints on the peer")?;
+            let key = public_key(text)?;
             if besides == Some(key) {
                 return Err("is the same as `public_key`; remove it, or put the peer's new key here".into());
             }
@@ -143,6 +150,16 @@ impl Source<'_> {
         };
         Ok((name, PeerKind::Encrypted { key, next_key: next_key.transpose()?, endpoint, bind }))
     }
+}
+
+fn public_key(text: &str) -> Result<PublicKey, String> {
+    PublicKey::parse(text)
+        .ok_or("is no public key; use the line that `neap keygen` prints on the peer".into())
+}
+
+fn endpoint(text: &str) -> Result<Endpoint, String> {
+    let forms = "\"192.0.2.1\", \"[2001:db8::1]:6328\" or \"lon-03.example.net:6328\"";
+    Endpoint::parse(text, DEFAULT_PORT).ok_or(format!("is no host to call; write one like {forms}"))
 }
 
 fn both_differ<T: PartialEq>(a: &Option<T>, b: &Option<T>) -> bool {

@@ -43,6 +43,13 @@ pub enum PeerKind {
     },
 }
 
+/// A node from which this one can fetch the fleet's policy, whatever the one that it holds may say.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Seed {
+    pub key: PublicKey,
+    pub endpoint: Endpoint,
+}
+
 /// The near end of an encrypted tunnel.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Bind {
@@ -68,6 +75,10 @@ impl PeerKind {
     pub fn keys(&self) -> Vec<PublicKey> {
         let Self::Encrypted { key, next_key, .. } = *self else { return Vec::new() };
         std::iter::once(key).chain(next_key).collect()
+    }
+
+    pub fn endpoint(&self) -> Option<&Endpoint> {
+        if let Self::Encrypted { endpoint, .. } = self { endpoint.as_ref() } else { None }
     }
 
     /// The same tunnel, to a peer that has only this key.

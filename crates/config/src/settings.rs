@@ -25,14 +25,20 @@ impl Settings {
     /// revocations must last until another policy comes.
     pub fn new(file: Config, stored: Option<Policy>) -> Self {
         let stored = stored.filter(|_| file.follows_policy());
-        Self::join(file.into(), stored.map(Arc::new))
+        Self::join(file.into(), stored.map(Arc::new), None)
     }
 
     /// The settings after a reload.
-    pub fn with_file(&self, file: Config) -> Self {
-        let (file, running) = (Arc::new(file), &self.in_force);
+    pub fn with_file(&self, mut file: Config) -> Self {
+        let running = &self.in_force;
+        if file.lacks_id() {
+            let completed = running.policy.as_ref().and_then(|policy| file.completed_by(policy));
+            let Config { id, addresses, transit, .. } = Config::clone(&self.file);
+            file = completed.unwrap_or(Config { id, addresses, transit, ..file });
+        }
+        let file = Arc::new(file);
         if !file.follows_policy() || running.policy.is_some() {
-            return Self::join(file, running.policy.clone());
+            return Self::join(file, running.policy.clone(), Some(running));
         }
         // A fleet that takes up a policy reloads first. What has moved from the files into it must hold until it comes.
         let mut config = Config::clone(&file);
@@ -41,6 +47,7 @@ impl Settings {
         }
         config.filter.origins = config.filter.origins.or_else(|| running.filter.origins.clone());
         config.add_classes(&running.classes);
+        config.await_directory(running);
         if file.announce.is_empty() && file.announce_via_default.is_empty() {
             config.add_networks(&running.announce, &running.announce_via_default);
             config.carried = [&config.announce[..], &config.announce_via_default].concat();
@@ -48,13 +55,20 @@ impl Settings {
         Self { file, in_force: config.into() }
     }
 
+    /// The same settings, with the id that the policy gives a file which has none.
+    pub fn completed(self) -> Self {
+        let policy = self.in_force.policy.clone().filter(|_| self.file.lacks_id());
+        let file = policy.as_ref().and_then(|policy| self.file.completed_by(policy));
+        file.map_or(self, |file| Self::join(file.into(), policy, None))
+    }
+
     /// The settings with a policy from outside, or why it is refused.
     pub fn with_policy(&self, policy: Policy) -> Result<Self, String> {
         policy.check_succeeds(self.in_force.policy.as_deref(), &self.file.policy_keys)?;
-        Ok(Self::join(self.file.clone(), Some(policy.into())))
+        Ok(Self::join(self.file.clone(), Some(policy.into()), Some(&self.in_force)))
     }
 
-    fn join(file: Arc<Config>, policy: Option<Arc<Policy>>) -> Self {
+    fn join(file: Arc<Config>, policy: Option<Arc<Policy>>, running: Option<&Config>) -> Self {
         let Some(policy) = policy else { return Self { in_force: file.clone(), file } };
         let (mut config, member) = (Config::clone(&file), policy.nodes.get(&file.id));
         config.filter.origins = Some(policy.origins.clone());
@@ -62,6 +76,10 @@ impl Settings {
         config.add_classes(&policy.classes);
         if let Some(member) = member {
             config.add_networks(&member.announce, &member.announce_via_default);
+        }
+        match running.filter(|_| policy.directory.is_none()) {
+            Some(running) => config.await_directory(running),
+            None => config.follow_directory(&policy),
         }
         config.peers.retain_mut(|PeerConfig { kind, .. }| {
             let mut valid = kind.keys().into_iter().filter(|key| !policy.revoked_keys.contains(key));

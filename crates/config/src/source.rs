@@ -158,10 +158,13 @@ fn remedy(line: &str, message: &str) -> Option<&'static str> {
         () if wants_list && line.trim_start().starts_with("[tenant") => {
             "double the brackets, as in [[tenant]]"
         }
+        () if wants_list && line.trim_start().starts_with("[seed") => "double the brackets, as in [[seed]]",
         () if wants_list && line.trim_start().starts_with('[') => "double the brackets, as in [[peer]]",
         () if wants_list => "put the value in brackets, as in [\"a\", \"b\"]",
         () if message.starts_with("unknown field")
-            && ["`bandwidth`", "`weight`, `may_reach`"].iter().any(|it| message.contains(it)) =>
+            && ["`bandwidth`", "`endpoint` or `public_key`", "`weight`, `may_reach`"]
+                .iter()
+                .any(|it| message.contains(it)) =>
         {
             "a key for the whole file goes above every [[table]]"
         }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use ipnet::IpNet;
-use neap_core::{MAX_NAME, Rate};
+use neap_core::{MAX_NAME, NodeId, Rate};
 use neap_packet::is_routable;
 
 pub fn within(range: RangeInclusive<u16>) -> impl Fn(&i64) -> Result<u16, String> {
@@ -13,6 +13,11 @@ pub fn within(range: RangeInclusive<u16>) -> impl Fn(&i64) -> Result<u16, String
         let number = u16::try_from(number).ok().filter(|number| range.contains(number));
         number.ok_or_else(|| format!("is out of range; use {} to {}", range.start(), range.end()))
     }
+}
+
+/// An id that is the key of a table.
+pub fn node_id(text: &str) -> Result<NodeId, String> {
+    within(1..=u16::MAX)(&text.parse().or(Err("is no id"))?).map(NodeId)
 }
 
 pub fn node_name(name: &str) -> Result<String, String> {

@@ -130,7 +130,7 @@ fn slips_in_an_inventory_with_a_policy_are_named_and_change_nothing() {
         ("key = 'a'", "key = 'a'\nspare_keys = ['x']", "is no signing key"),
         ("key = 'a'", "key = 'a'\nrevoked_ids = [2]", "belongs to n2"),
         ("key = 'a'", "key = 'a'\nversion = 0", "out of range"),
-        ("config.state_dir", "#", "needs a directory to store the policy in"),
+        ("'/var/lib/neap'", "''", "needs a directory to store the policy in"),
         ("[policy]\nkey = 'a'\n[[node]]", "[[node]]\nrevoked = true", "takes a signed policy"),
         (
             "name = 'n1'",
@@ -309,4 +309,120 @@ fn a_policy_that_is_taken_up_again_outranks_every_file_of_the_one_that_was_dropp
     assert_eq!(desk.policy(&chain(4)).version, policy.version + 1);
     let refusal = Settings::new(desk.config("n1"), Some(policy)).with_policy(dropped).err().unwrap();
     assert!(refusal.contains("is older"), "{refusal}");
+}
+
+/// Nodes of every kind, and tunnels with all that one can say of itself.
+fn varied() -> String {
+    let node = |seed, lines| format!("[[node]]\nname = 'n{seed}'\npublic_key = '{}'\n{lines}\n", key(seed));
+    let tunnel = |a, b, lines| format!("[[tunnel]]\na = '{a}'\nb = '{b}'\n{lines}\n");
+    [
+        "networks = ['10.126.0.0/29', '2001:db8::/64']\nconfig.state_dir = 's'\n[policy]\nkey = 'a'\n".into(),
+        "[[site]]\nname = 'one \"1\"'\nmesh = true\n".into(),
+        node(1, "site = 'one \"1\"'\nid = 7\nendpoint = 'N1.example.net'\nconfig.listen_port = 7000"),
+        node(2, &format!("site = 'one \"1\"'\nendpoint = '[2001:db9::2]:9'\nnext_public_key = '{}'", key(9))),
+        node(3, "transit = false\nconfig.addresses = ['10.99.0.1']"),
+        "[[node]]\nname = 'plain'\n[[node]]\nname = 'one-with-a-long-name'\n".into(),
+        tunnel("n3", "n1", "bandwidth = '1.5 Gbit/s'\na_bind = 'eth0'\nb_bind = '192.0.2.9'"),
+        tunnel("n1", "n3", "name = 'b'\na_endpoint = '192.0.2.1'\nb_endpoint = '192.0.2.3'\na_bind = '192.0.2.1'\nb_bind = 'eth1'"),
+        tunnel("n2", "plain", ""),
+        tunnel("plain", "n2", "name = 'b'"),
+        tunnel("plain", "n1", "interface = 'line{id}'"),
+        tunnel("plain", "one-with-a-long-name", "interface = 'x{id}'\nname = 'b'"),
+    ]
+    .concat()
+}
+
+#[test]
+fn the_directory_gives_each_node_the_tunnels_that_its_file_would_have() {
+    let [with, without] = [Desk::new(), Desk::new()];
+    without.write(&varied().replace("[policy]\nkey = 'a'\n", "")).unwrap();
+    let in_order = |mut config: Config| {
+        config.peers.sort_by_key(|it| it.name.clone());
+        config.addresses.iter_mut().for_each(|it| *it = it.addr().into());
+        (config.id, config.peers, config.site, config.addresses, config.transit, config.filter)
+    };
+    for node in ["n1", "n2", "n3", "plain", "one-with-a-long-name"] {
+        let (policy, plain) = (with.policy(&varied()), in_order(without.config(node)));
+        let file = with.config(node);
+        assert!(file.peers.iter().all(|it| it.interface().is_some()));
+        assert_eq!(in_order(Config::clone(&Settings::new(file.clone(), Some(policy)).in_force)), plain);
+        if file.seeds.is_some() {
+            let least = format!(
+                "name = '{node}'\nprivate_key_file = 'k'\npolicy_keys = ['{}']\nseed = []",
+                file.policy_keys[0]
+            );
+            let least = Config::parse(Path::new("neap.toml"), &least).unwrap();
+            let settings = Settings::new(least, Some(with.policy(&varied()))).completed();
+            assert_eq!(in_order(Config::clone(&settings.in_force)), plain);
+        }
+    }
+}
+
+#[test]
+fn a_file_changes_only_for_its_own_seeds_and_then_names_their_present_keys() {
+    let desk = Desk::new();
+    let node =
+        |n: u8| format!("[[node]]\nname = 'n{n}'\npublic_key = '{}'\nendpoint = '192.0.2.{n}'\n", key(n));
+    let hub = |nodes: u8| {
+        let spokes = (2..=nodes).map(|n| node(n) + &format!("[[tunnel]]\na = 'n1'\nb = 'n{n}'\n"));
+        format!("[policy]\nkey = 'a'\n{}{}", node(1), String::from_iter(spokes))
+    };
+    let changed = |inventory: &str| {
+        Vec::from_iter(desk.write(inventory).unwrap().changes.into_iter().filter_map(|it| it.node))
+    };
+    let seeds = |node| Vec::from_iter(desk.config(node).seeds.unwrap().iter().map(|it| it.key));
+    changed(&hub(2));
+    assert_eq!(changed(&hub(5)), ["n3", "n4", "n5"]);
+    assert_eq!((seeds("n2"), seeds("n5")), (vec![key(1)], [1, 2, 3].map(key).into()));
+    assert_eq!(changed(&hub(5).replace(&key(5).to_string(), &key(55).to_string())), [""; 0]);
+    assert_eq!(changed(&hub(5).replace(&key(3).to_string(), &key(33).to_string())), ["n4", "n5"]);
+    assert_eq!(seeds("n5"), [1, 2, 33].map(key));
+}
+
+#[test]
+fn slips_in_seeds_and_tags_are_named() {
+    let signer = Desk::new().policy(&chain(1)).signer();
+    let good = format!(
+        "name = 'a'\nprivate_key_file = 'k'\npolicy_keys = ['{signer}']\n[[seed]]\nendpoint = 'b.example.net'\npublic_key = '{}'\n",
+        key(1)
+    );
+    Config::parse(Path::new("neap.toml"), &good).unwrap();
+    for (right, wrong, problem) in [
+        ("[[seed]]", "[seed]", "as in [[seed]]"),
+        ("b.example.net", "b example", "neap.toml:5: seed.endpoint"),
+        ("public_key = '", "public_key = 'x", "is no public key"),
+        ("endpoint", "# endpoint", "missing field `endpoint`"),
+        ("policy_keys", "# policy_keys", "policy_keys is missing"),
+        ("private_key_file", "# private_key_file", "private_key_file is missing"),
+        ("[[seed]]", "[[seed]]\nstate_dir = 's'", "goes above every [[table]]"),
+    ] {
+        let error =
+            Config::parse(Path::new("neap.toml"), &good.replace(right, wrong)).unwrap_err().to_string();
+        assert!(error.contains(problem), "{error}");
+    }
+    let tagged = chain(2).replace("name = 'n1'", "name = 'n1'\ntags = ['eu']");
+    let error = Desk::new().write(&tagged.replace("[policy]", "[policy]\nformat = 1")).err().unwrap();
+    assert!(error.contains("add format = 2"), "{error}");
+}
+
+#[test]
+fn the_last_releases_fleet_keeps_its_files_and_its_format_until_it_asks() {
+    let (desk, released) = (Desk::new(), Path::new("../daemon/tests/released/d18e2f61"));
+    fs::create_dir(desk.path("out")).unwrap();
+    for file in fs::read_dir(released.join("configs")).unwrap().map(Result::unwrap) {
+        fs::write(desk.path("out").join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+    }
+    fs::write(desk.path("fleet.toml.ids"), fs::read(released.join("fleet.toml.ids")).unwrap()).unwrap();
+    fs::write(desk.path("a"), fs::read(released.join("admin.key")).unwrap()).unwrap();
+    let inventory = fs::read_to_string(released.join("fleet.toml")).unwrap().replace("admin.key", "a");
+    assert_eq!(desk.write(&inventory).unwrap().counts(), Written { unchanged: 5, ..Written::default() });
+
+    let before = Settings::new(desk.config("fra-01"), Some(desk.policy(&inventory)));
+    let after =
+        before.with_policy(desk.policy(&inventory.replace("[policy]", "[policy]\nformat = 2"))).unwrap();
+    assert_eq!(
+        after.in_force.policy.as_ref().map(|it| (it.format, it.version)),
+        Some((Format::Directory, 4))
+    );
+    assert_eq!(after.in_force.changes_from(&before.in_force).unwrap(), [""; 0]);
 }

@@ -184,6 +184,9 @@ impl ControlThread {
         for (envelope, datagram) in inputs.packets() {
             self.give(now, Input::Packet(envelope, datagram));
         }
+        for message in &inputs.visits {
+            self.give(now, Input::Visit(message));
+        }
         for handshake in &inputs.handshakes {
             self.give(now, Input::Handshake(handshake));
         }

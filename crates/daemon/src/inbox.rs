@@ -8,7 +8,7 @@ use neap_api::control::{Answer, Request};
 use neap_core::Span;
 use neap_node::KeyWorkDone;
 use neap_plane::{Envelope, Mailbox};
-use neap_tunnel::Handshake;
+use neap_tunnel::{Handshake, VisitMessage};
 use parking_lot::{Condvar, Mutex};
 
 /// Past this many packets the control thread is woken even for hellos that could wait.
@@ -18,6 +18,8 @@ const SHARED: usize = 1024;
 const RESERVE: u32 = 16;
 /// Two for each of the most peers that a node may have. They only pass through here, to the node's fair queue.
 const HANDSHAKES: usize = 8192;
+/// A few windows of a policy's pieces, and calls.
+const VISIT_MESSAGES: usize = 256;
 
 /// Each sender has a bounded number of these outstanding.
 pub enum Command {
@@ -38,6 +40,7 @@ pub struct Inputs {
     packets: Vec<(Envelope, Range<usize>)>,
     per_link: Vec<u32>,
     pub handshakes: Vec<Handshake>,
+    pub visits: Vec<VisitMessage>,
     pub key_work: Vec<KeyWorkDone>,
     pub commands: Vec<Command>,
     urgent: bool,
@@ -86,6 +89,16 @@ impl Mailbox for Inbox {
         self.wake.notify_one();
         room
     }
+
+    fn visit(&self, message: VisitMessage) -> bool {
+        let mut inputs = self.inputs.lock();
+        let room = inputs.visits.len() < VISIT_MESSAGES;
+        inputs.visits.extend(room.then_some(message));
+        inputs.urgent = true;
+        drop(inputs);
+        self.wake.notify_one();
+        room
+    }
 }
 
 impl Inbox {
@@ -120,6 +133,7 @@ impl Inbox {
         inputs.packets.clear();
         inputs.per_link.clear();
         inputs.handshakes.clear();
+        inputs.visits.clear();
         inputs.commands.clear();
         inputs.urgent = false;
         std::mem::swap(&mut *self.inputs.lock(), inputs);

@@ -20,6 +20,7 @@ mod run;
 mod server;
 mod state;
 mod stop;
+mod waiting;
 
 pub use keeper::keep;
 pub use kernel::{guard, refit_guards};

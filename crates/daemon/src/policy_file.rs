@@ -21,20 +21,25 @@ pub fn settings(file: Config) -> Settings {
         let path = path.filter(|path| file.follows_policy() && path.is_file())?;
         Policy::load(&path).inspect_err(|error| tracing::error!("starting without {error}")).ok()
     };
-    let stored = read(file.policy_path());
     let dir = file.state_dir.clone();
+    let all = Vec::from_iter(dir.iter().flat_map(|dir| disk::newest_first(dir, is_stored)));
+    let own = if file.lacks_id() { all.first().cloned() } else { file.policy_path() };
+    let stored = read(own.clone());
     // A large policy takes a while to check, and packets may be waiting.
     let text = stored.as_ref().map(Policy::text);
     let provided = dir.as_ref().map(|dir| dir.join(fleet::POLICY_FILE));
     let provided = read(provided.filter(|it| it.is_file() && fs::read_to_string(it).ok() != text));
     // A node with a new id must not forget the revocations that it had under the old one.
-    let former = dir.iter().flat_map(|dir| disk::newest_first(dir, is_stored)).map(Some);
-    let former: Vec<_> = former.filter(|it| *it != file.policy_path()).filter_map(read).collect();
-    former.into_iter().chain(provided).fold(Settings::new(file, stored), |settings, policy| {
-        let name = format!("{policy:?}");
-        let outcome = settings.with_policy(policy);
-        outcome.inspect_err(|why| tracing::info!("not using {name} in state_dir: {why}")).unwrap_or(settings)
-    })
+    let former: Vec<_> = all.into_iter().map(Some).filter(|it| *it != own).filter_map(read).collect();
+    let settings =
+        former.into_iter().chain(provided).fold(Settings::new(file, stored), |settings, policy| {
+            let name = format!("{policy:?}");
+            let outcome = settings.with_policy(policy);
+            outcome
+                .inspect_err(|why| tracing::info!("not using {name} in state_dir: {why}"))
+                .unwrap_or(settings)
+        });
+    settings.completed()
 }
 
 fn is_stored(name: &str) -> bool {

@@ -41,7 +41,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     }));
 
     let _log = crate::log::start();
-    let settings = crate::policy_file::settings(own);
+    let Some(settings) = crate::waiting::settings(own)? else { return Ok(()) };
     let config = settings.in_force.clone();
     let (_claim, listener) = control_socket(&config)?.unzip();
     let sockets = Sockets::bind(config.xdp).map(Arc::new).with_context(|| {

@@ -241,6 +241,7 @@ mod tests {
             include_str!("../tests/released/723cb1e/state.json"),
             include_str!("../tests/released/0d14617/state.json"),
             include_str!("../tests/released/6485eab/state.json"),
+            include_str!("../tests/released/d18e2f61/state.json"),
         ] {
             let (mut state, mut old) = (loaded(text), serde_json::from_str::<Value>(text).unwrap());
             state.follow_guards(&[]);

@@ -12,7 +12,7 @@ use neap_plane::{
     Backend, Batch, Control, DeviceTimes, Dropped, Envelope, Forwarder, Mailbox, Plane, Received, Transmit,
     Unsent,
 };
-use neap_tunnel::Handshake;
+use neap_tunnel::{Handshake, VisitMessage};
 use parking_lot::Mutex;
 
 /// With this many datagrams unread, further data is dropped.
@@ -263,11 +263,16 @@ impl Backend for Output {
 pub struct Mail {
     packets: Mutex<Vec<(Envelope, Vec<u8>)>>,
     handshakes: Mutex<Vec<Handshake>>,
+    visits: Mutex<Vec<VisitMessage>>,
 }
 
 impl Mail {
     pub fn take_packets(&self) -> Vec<(Envelope, Vec<u8>)> {
         mem::take(&mut self.packets.lock())
+    }
+
+    pub fn take_visits(&self) -> Vec<VisitMessage> {
+        mem::take(&mut self.visits.lock())
     }
 
     pub fn take_handshakes(&self) -> Vec<Handshake> {
@@ -278,6 +283,11 @@ impl Mail {
 impl Mailbox for Mail {
     fn packet(&self, envelope: Envelope, datagram: &[u8], _: bool) -> bool {
         self.packets.lock().push((envelope, datagram.into()));
+        true
+    }
+
+    fn visit(&self, message: VisitMessage) -> bool {
+        self.visits.lock().push(message);
         true
     }
 

@@ -82,7 +82,7 @@ fn is_kept(old: &Value, new: &Value) -> bool {
 
 #[test]
 fn every_releases_scenario_plays_and_its_report_opens_whole() {
-    let [first, ..] = ["1788d2f", "723cb1e", "0d14617", "6485eab"].map(play_and_open);
+    let [first, ..] = ["1788d2f", "723cb1e", "0d14617", "6485eab", "d18e2f61"].map(play_and_open);
     assert_eq!(first.severe, None, "what was not counted must not read as none found");
 }
 

@@ -14,7 +14,7 @@ use neap_history::{Draft, Present};
 use neap_host::{Facts, Host, Shared};
 use neap_packet::Change;
 use neap_plane::{Envelope, Plane};
-use neap_tunnel::Handshake;
+use neap_tunnel::{Handshake, VisitMessage};
 
 use crate::key_work::{KeyWork, KeyWorkDone};
 use crate::saved::{Saved, Update};
@@ -58,6 +58,7 @@ pub enum Input<'a> {
     /// A control packet from a tunnel.
     Packet(Envelope, &'a [u8]),
     Handshake(&'a Handshake),
+    Visit(&'a VisitMessage),
     KeyWorkDone(KeyWorkDone),
     /// The plane is behind, and may not have read what arrived since then. `None` says that it has caught up.
     UnreadSince(Option<Time>),

@@ -9,7 +9,7 @@
 //! | `node` | the parts below, and the order of a turn |
 //! | `answers`, `drain` | the clients' requests that are under way; the node's drain |
 //! | `prefixes`, `records` | other nodes' prefixes, guards and conflicts; each route's last changes, and what goes to the history, `neap sla` and the change log |
-//! | `policy` | the spreading of the fleet's policy, and which neighbours it admits |
+//! | `policy` | the spreading of the fleet's policy by tunnels and visits, and which neighbours it admits |
 //! | `restart` | the stages of this node's start and stop, and of other nodes' restarts |
 //! | `peers`, `host` | the tunnels, their handshakes, and the tests of their sizes and marks; what the host has last reported |
 //! | `context` | the core, the configuration, the log and the queue of outputs, which every part is lent |
@@ -34,5 +34,6 @@ mod transmit;
 pub use interface::{Asker, ClientId, HistoryQuery, HostRequest, Input, Now, Output, Start};
 pub use key_work::{KeyWork, KeyWorkDone};
 pub use node::Node;
+pub use policy::Visits;
 pub use restart::{STOP_WITHIN, handed_over_prefixes};
 pub use transmit::ControlPacket;

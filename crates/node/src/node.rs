@@ -175,6 +175,7 @@ impl Node {
         match input {
             Input::Packet(envelope, datagram) => self.receive(now, envelope, datagram),
             Input::Handshake(message) => self.peers.handle_handshake(&mut self.cx, now, message),
+            Input::Visit(message) => self.policies.take_visit(&self.cx, now, &mut self.peers, message),
             Input::KeyWorkDone(done) => self.peers.finish_key_work(&mut self.cx, now, &self.prefixes, done),
             Input::Request(client, request) => self.requests.push((client, request)),
             Input::Host(host) => self.set_host(now, *host),
@@ -203,7 +204,7 @@ impl Node {
         if self.shutdown.has_said_goodbye() {
             return;
         }
-        self.policies.advance(&mut self.cx, now, &self.peers);
+        self.policies.advance(&mut self.cx, now, &mut self.peers);
         self.cx.router.advance(now, &self.cx.plane.meters(now, self.peers.meters()));
         self.startup.advance(&mut self.cx, now, &self.peers);
         match self.shutdown.advance(&mut self.cx, now, &self.peers) {

@@ -2,7 +2,7 @@
 
 use neap_core::{Arrival, LinkId};
 use neap_packet::path::Path;
-use neap_tunnel::Handshake;
+use neap_tunnel::{Handshake, VisitMessage};
 
 /// Where and when a control packet arrived.
 #[derive(Clone, Copy)]
@@ -22,4 +22,6 @@ pub trait Mailbox: Send + Sync {
     fn packet(&self, envelope: Envelope, datagram: &[u8], can_wait: bool) -> bool;
 
     fn handshake(&self, handshake: Handshake) -> bool;
+
+    fn visit(&self, message: VisitMessage) -> bool;
 }

@@ -11,7 +11,7 @@ use neap_core::{LinkId, NodeId, Table};
 use neap_packet::bundle;
 use neap_packet::path::{PLAIN, Path};
 use neap_packet::pieces::{self, Piece, Reassembly};
-use neap_tunnel::{Handshake, MOST_OVERHEAD, MacFilter, Session};
+use neap_tunnel::{Handshake, MOST_OVERHEAD, MacFilter, Session, VisitMessage};
 use parking_lot::Mutex;
 
 use crate::dscp_allowance::DscpAllowance;
@@ -154,6 +154,10 @@ impl Tunnels {
     pub(crate) fn expects(&self, message: &Handshake) -> bool {
         let session = |link| self.get(link)?.session.as_deref();
         self.mac_filter.as_ref().is_some_and(|mac_filter| mac_filter.passes(message, session))
+    }
+
+    pub(crate) fn visit(&self, path: Path, message: &[u8]) -> Option<VisitMessage> {
+        self.mac_filter.as_ref()?.visit(path, message)
     }
 
     /// Where each interface's datagrams go.

@@ -72,7 +72,11 @@ impl Handshake {
 /// Lets through only what was made with our public key, and of answers only those that name a tunnel of ours. The forwarding
 /// threads ask it, so junk takes neither the control thread's time nor a place in its queue.
 #[derive(Clone)]
-pub struct MacFilter(Arc<RateLimiter>);
+pub struct MacFilter {
+    limiter: Arc<RateLimiter>,
+    /// The indices of this daemon's visits begin with it.
+    pub(super) visit_tag: u16,
+}
 
 impl MacFilter {
     pub fn passes<'a>(
@@ -83,8 +87,12 @@ impl MacFilter {
         let is_ours = |index: Index| {
             session(index.link()).is_some_and(|it| it.mains.load().iter().any(|main| main.index == index))
         };
-        Index::of(message.bytes()).is_none_or(is_ours)
-            && self.0.verify_packet(None, message.bytes(), &mut []).is_ok()
+        Index::of(message.bytes()).is_none_or(is_ours) && self.has_valid_mac(message.bytes())
+    }
+
+    /// Only handshakes have one, and a message of data passes.
+    pub(super) fn has_valid_mac(&self, message: &[u8]) -> bool {
+        self.limiter.verify_packet(None, message, &mut []).is_ok()
     }
 }
 
@@ -179,13 +187,18 @@ pub struct HandshakeGuard {
     pub(super) has_aes: bool,
     /// New offers of it to all peers together, so that a surge on every link of a hub does not hold up the control thread.
     pub(super) aes_offers: RateLimit,
+    /// The visits that are answered, which take the control thread about a fiftieth of its time at this rate.
+    pub(super) visits: RateLimit,
 }
 
 impl HandshakeGuard {
     pub fn new(key: PrivateKey) -> Self {
         let limiter = |limit| RateLimiter::new(&key.public.0.into(), limit);
         Self {
-            mac_filter: MacFilter(limiter(u64::MAX).into()),
+            mac_filter: MacFilter {
+                limiter: limiter(u64::MAX).into(),
+                visit_tag: getrandom::u32().unwrap_or_default() as u16,
+            },
             cookies: limiter(0),
             strangers: Budget::new(200, Span::millis(2)),
             shares: vec![Budget::new(50, Span::millis(20)); SHARES],
@@ -193,6 +206,7 @@ impl HandshakeGuard {
             replies: [const { RateLimit::new(REPLIES_AT_ONCE, REPLY_EVERY) }; 2],
             has_aes: super::aes::has_instructions(),
             aes_offers: RateLimit::new(100, Span::millis(2)),
+            visits: RateLimit::new(20, Span::millis(10)),
             tag: getrandom::u32().unwrap_or_default(),
             run: getrandom::u64().unwrap_or_default(),
             key,
@@ -200,7 +214,12 @@ impl HandshakeGuard {
     }
 
     pub fn identity(&self) -> Identity {
-        Identity { key: self.key.clone(), tag: self.tag, run: self.run, limiter: self.mac_filter.0.clone() }
+        Identity {
+            key: self.key.clone(),
+            tag: self.tag,
+            run: self.run,
+            limiter: self.mac_filter.limiter.clone(),
+        }
     }
 
     pub(super) fn tunnel(&self, peer: PublicKey, index: Index) -> Wiped<Tunn> {
@@ -214,7 +233,7 @@ impl HandshakeGuard {
         self.hasher.hash_one(host) as usize % SHARES
     }
 
-    fn allows_stranger(&mut self, now: Time, from: Ipv6Addr, evidence: Evidence) -> bool {
+    pub(super) fn allows_stranger(&mut self, now: Time, from: Ipv6Addr, evidence: Evidence) -> bool {
         let share = self.share_of(from);
         self.shares[share].allow(now, evidence) && self.strangers.allow(now, evidence)
     }

@@ -24,6 +24,7 @@ mod sender;
 mod session;
 #[cfg(test)]
 mod tests;
+mod visit;
 
 pub use self::aes::SealingKey;
 pub use self::callee::callee;
@@ -31,6 +32,8 @@ pub use self::counter_span::CounterSpan;
 pub use self::dialer::{Dialer, Step};
 pub use self::handshake::{Evidence, Handshake, HandshakeGuard, Identity, MacFilter, Vetted};
 pub use self::locator::{Locator, Verdict};
+pub use self::lookup::Lookup;
 pub use self::message::{MOST_OVERHEAD, Refused, SEAL, begin_frame, end_frame, frame, link_of, room};
 pub use self::parallel::{Parallel, SCOUT, Siblings};
 pub use self::session::{Lease, MainLease, Session};
+pub use self::visit::{Visit, VisitMessage};

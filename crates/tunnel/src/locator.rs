@@ -134,6 +134,17 @@ impl Locator {
         }
     }
 
+    /// Changes where a lost peer is called, and keeps the present path. Says whether that is a change.
+    pub fn set_endpoint(&mut self, endpoint: Option<&Endpoint>) -> bool {
+        let is_change = self.endpoint.as_ref() != endpoint;
+        if is_change {
+            let Self { configured, endpoint, .. } = Self::new(endpoint.cloned(), None);
+            (self.configured, self.endpoint, self.unresolved, self.lookup) =
+                (configured, endpoint, None, None);
+        }
+        is_change
+    }
+
     /// How our datagrams leave.
     pub fn path(&self) -> Option<Path> {
         let Found { outward, has_source, .. } = self.found.filter(|_| self.is_ready())?;

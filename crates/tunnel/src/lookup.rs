@@ -28,7 +28,7 @@ static QUEUES: [Mutex<Queue>; 2] = [const { Mutex::new(Queue { waiting: VecDeque
 
 /// One that is dropped while it waits is never made.
 #[derive(Clone)]
-pub(super) struct Lookup(Arc<Answer>);
+pub struct Lookup(Arc<Answer>);
 
 impl Lookup {
     /// `None` if there is no thread to make it.

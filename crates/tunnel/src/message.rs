@@ -9,9 +9,7 @@ pub const SEAL: usize = HEADER + TAG;
 pub(super) const HEADER: usize = 16;
 pub(super) const TAG: usize = 16;
 /// The library hands over only what starts like an IPv4 packet, and trims it to the length that it finds there.
-const FRAME: [u8; 4] = [0x40, KNOWS_SCOUTS, 0, 0];
-/// A flag in the second byte, without which version 0.3.0 sends us no scouts from a new address.
-const KNOWS_SCOUTS: u8 = 2;
+const FRAME: [u8; 4] = [0x40, 0x02, 0, 0];
 const BLOCK: usize = 16;
 /// The most that framing and sealing add to a data packet.
 pub const MOST_OVERHEAD: usize = SEAL + FRAME.len() + BLOCK - 1;

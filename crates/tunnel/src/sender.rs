@@ -17,7 +17,7 @@ pub(super) fn sign(message: &mut [u8], run: u64) {
 #[derive(Clone, Copy)]
 pub(super) struct Sender {
     index: Index,
-    /// It is unknown if a cookie has taken its place, and zero in version 0.4.0.
+    /// It is unknown if a cookie has taken its place.
     run: Option<u64>,
 }
 

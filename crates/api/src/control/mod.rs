@@ -94,6 +94,8 @@ pub struct Status {
     pub uptime_s: f64,
     pub device: String,
     pub public_key: Option<String>,
+    #[serde(default)]
+    pub addresses: Vec<std::net::IpAddr>,
     /// What this node announces.
     pub prefixes: Vec<IpNet>,
     /// What it has withdrawn, because the host has lost its way there.

@@ -53,6 +53,14 @@ pub struct PolicyStatus {
     pub barred_ids: Vec<u16>,
     /// How many peers have not said, since the start, which policy they hold.
     pub silent_peers: usize,
+    /// The latest format of policies that the daemon reads. Release 0.4.1 does not say, and reads only the first.
+    pub newest_format: Option<i64>,
+    /// The highest version that any node without a tunnel to this one has said that it holds.
+    pub visited_version: Option<u64>,
+    /// How many of its tunnels the node's own file lacks.
+    pub directed_peers: usize,
+    /// Why the directory gives the node no tunnels that work.
+    pub misfit: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,6 +9,9 @@ pub struct Route {
     pub id: u16,
     /// Empty until the node's record arrives.
     pub name: String,
+    /// Those of its accepted prefixes that are its own addresses.
+    #[serde(default)]
+    pub addresses: Vec<std::net::IpAddr>,
     /// The node's prefixes that this node accepts.
     pub prefixes: Vec<IpNet>,
     /// The node's prefixes that this node refuses.

@@ -18,7 +18,7 @@ use crate::policy::confirm::Confirmations;
 pub use crate::policy::confirm::{Reason, Unconfirmed};
 use crate::policy::conflicts::cut_off_by_conflict;
 use crate::policy::survey::Survey;
-use crate::policy::{changes, gateways, tenants, trust, underlay};
+use crate::policy::{changes, format, gateways, parting, tenants, trust, underlay};
 
 /// A node that is running has a route within this time of a start or a failure, as Repair promises.
 const HEARD_WITHIN: Duration = Duration::from_secs(10);
@@ -98,12 +98,14 @@ fn carry_out(
     } else {
         report.changes = changes::between(survey.held.as_ref(), &policy);
         check.merge(survey.check(&policy, &BTreeSet::new()));
+        parting::check(&survey, &policy, &mut check);
         underlay::check(daemon, &survey, &policy, &mut check);
         gateways::check(daemon, &survey, &policy, &mut check);
         tenants::check_vnis(daemon, &survey, &policy, &mut check);
         // A forced revocation is urgent, and asking a large fleet takes a while.
         if !args.force {
             trust::check(daemon, &survey, &policy, &mut check);
+            format::check(daemon, &survey, &policy, &mut check);
         }
         report.reinstated = survey.reinstated(&policy);
         report.verdict = Some(if report.reinstated.is_empty() { check.verdict() } else { Verdict::Unsafe });

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use neap_api::control::policy::hex;
 use neap_config::Config;
-use neap_config::fleet::{self, FileChange, Written};
+use neap_config::fleet::{self, FileChange, Plan, Written};
 use serde::Serialize;
 
 use crate::columns::table;
@@ -58,15 +58,17 @@ struct File {
     config_version: Option<String>,
 }
 
-fn describe(it: &FileChange) -> File {
+fn describe(it: &FileChange, plan: &Plan) -> File {
     let (change, needs) = match (&it.old, &it.new) {
         (None, _) => ("new", "start"),
         (_, None) => ("removed", "stop"),
         _ => ("changed", "reload"),
     };
-    let (needs, details) = match it.reload() {
+    let (needs, details) = match it.reload(plan.policy.as_ref()) {
         _ if it.node.is_none() => ("apply", Vec::new()),
         Some(Err(why)) => ("restart", Vec::from_iter(why.split(';').next().map(String::from))),
+        // A node that has the policy does without its seeds, so the file can wait until the host is next installed.
+        Some(Ok(changes)) if changes == ["changed seeds"] => ("nothing", changes),
         changes => (needs, changes.and_then(Result::ok).unwrap_or_default()),
     };
     let config_version =
@@ -90,7 +92,7 @@ pub fn fleet(args: &Args) -> anyhow::Result<()> {
     }
     let plan = plan?;
     warnings.iter().for_each(warn);
-    let (counts, files) = (plan.counts(), plan.changes.iter().map(describe));
+    let (counts, files) = (plan.counts(), plan.changes.iter().map(|it| describe(it, &plan)));
     if args.json {
         let policy = plan.policy.as_ref().map(|it| Policy { version: it.version, digest: hex(it.digest) });
         let report =

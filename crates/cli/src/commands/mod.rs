@@ -4,6 +4,7 @@ pub mod apply;
 pub mod drain;
 mod fleet;
 mod history;
+mod hosts;
 mod map;
 mod measure;
 mod sla;
@@ -110,6 +111,13 @@ pub enum Command {
         #[command(flatten)]
         query: Query,
     },
+    /// Print the fleet's names and addresses in the form of a hosts file
+    Hosts {
+        #[command(flatten)]
+        args: hosts::Args,
+        #[command(flatten)]
+        query: Query,
+    },
     /// Write every node's configuration from one inventory
     Fleet(fleet::Args),
     /// Give the fleet a signed policy, and say which nodes lack it
@@ -126,12 +134,10 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
         Command::Check(file) => {
             let config = Config::load(&file.config)?;
             config.warnings().iter().for_each(warn);
-            let Config { name, id, peers, .. } = config;
-            print(&format!(
-                "{} is valid: node {name}, id {id}, peers: {}",
-                file.config.display(),
-                peers.len()
-            ))
+            let id = if config.lacks_id() { "from the policy".into() } else { config.id.to_string() };
+            let seeds = config.seeds.as_ref().map(|it| format!(", seeds: {}", it.len())).unwrap_or_default();
+            let (file, name, peers) = (file.config.display(), &config.name, config.peers.len());
+            print(&format!("{file} is valid: node {name}, id {id}, peers: {peers}{seeds}"))
         }
         Command::Keygen { file, signing } => match neap_config::keys::keygen(&file)? {
             _ if signing => print(&SigningKey::load(&file).map_err(anyhow::Error::msg)?.signer().to_string()),
@@ -182,6 +188,7 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
         }
         Command::Undrain { subject, socket } => print(&drain::undrain(&socket.socket, &subject)?),
         Command::Forget { node, query } => query.show(&Request::Forget { node }, forgotten),
+        Command::Hosts { args, query } => hosts::hosts(&args, &query),
         Command::Fleet(args) => fleet::fleet(&args),
         Command::Apply { args, query } => apply::command(&args, &query),
     }

@@ -1,5 +1,6 @@
 //! The differences between two policies, in words.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
@@ -32,7 +33,11 @@ pub fn between(old: Option<&Policy>, new: &Policy) -> Vec<String> {
     if old.origins.by_id != new.origins.by_id {
         lines.push("changes `networks`".into());
     }
+    if old.format != new.format {
+        lines.push(format!("changes the format to {}", i64::from(new.format)));
+    }
     nodes(old, new, &mut lines);
+    directories(old, new, &mut lines);
     named("class", [&old.classes, &new.classes], |it| &it.name, &mut lines);
     let order = |of: &Policy, other: &Policy| {
         let common: BTreeSet<_> = other.classes.iter().map(|it| &it.name).collect();
@@ -72,6 +77,38 @@ fn nodes(old: &Policy, new: &Policy, lines: &mut Vec<String>) {
     lines.extend(
         gone.map(|(id, member)| format!("removes {} (id {id}), without revoking it", Plain(&member.name))),
     );
+}
+
+fn directories(old: &Policy, new: &Policy, lines: &mut Vec<String>) {
+    let Some((before, after)) = old.directory.as_ref().zip(new.directory.as_ref()) else { return };
+    let name = |id| Plain(&new.nodes.get(&id).or(old.nodes.get(&id)).expect("it is in one").name);
+    for (id, is, was) in after.places.iter().filter_map(|(id, is)| Some((*id, is, before.places.get(id)?))) {
+        let parts = [
+            ("keys", was.keys != is.keys),
+            ("endpoint", was.door.endpoint != is.door.endpoint),
+            ("site", was.site != is.site),
+            ("tags", was.tags != is.tags),
+            ("`transit`", was.transit != is.transit),
+        ];
+        lines.extend(
+            parts.iter().filter(|it| it.1).map(|(part, _)| format!("changes the {part} of {}", name(id))),
+        );
+    }
+    let [had, has] = [before, after].map(|it| {
+        let mut between = BTreeMap::<_, Vec<_>>::new();
+        it.tunnels.iter().for_each(|tunnel| between.entry(tunnel.ends).or_default().push(tunnel));
+        between
+    });
+    for ends in BTreeSet::from_iter(had.keys().chain(has.keys())) {
+        let [were, are] = [&had, &has].map(|it| it.get(ends).map_or(&[][..], Vec::as_slice));
+        let verb = match were.len().cmp(&are.len()) {
+            Ordering::Less => "adds",
+            Ordering::Greater => "removes",
+            Ordering::Equal if were != are => "changes",
+            Ordering::Equal => continue,
+        };
+        lines.push(format!("{verb} a tunnel between {} and {}", name(ends[0]), name(ends[1])));
+    }
 }
 
 fn named<T: PartialEq>(kind: &str, lists: [&Vec<T>; 2], name: fn(&T) -> &String, lines: &mut Vec<String>) {

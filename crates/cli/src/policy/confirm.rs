@@ -13,12 +13,15 @@ use neap_core::NodeId;
 use serde::Serialize;
 
 use super::conflicts::cut_off_by_conflict;
+use super::parting::new_tunnels;
 use super::survey::Survey;
 use crate::check::Check;
 use crate::map::questions::census;
 
 /// The daemon itself takes at most one census a second.
 const PAUSE: Duration = Duration::from_millis(100);
+/// A node that the policy gives a new tunnel is waited for until no node has confirmed for this long, as Repair promises.
+const JOINS_WITHIN: Duration = Duration::from_secs(10);
 /// How long after the end of the wait nodes are still asked for their reasons.
 const ASK_FOR: Duration = Duration::from_secs(60);
 
@@ -82,12 +85,22 @@ impl<'a> Confirmations<'a> {
             lacks: BTreeMap::new(),
         };
         this.enlist(&before.map);
-        let end = daemon.now() + wait;
+        let joining = BTreeSet::from_iter(
+            new_tunnels(before.held.as_ref(), policy).into_iter().flat_map(<[_; 2]>::from),
+        );
+        let (end, mut progressed) = (daemon.now() + wait, daemon.now());
         loop {
             daemon.sleep(PAUSE);
-            let map = census(daemon, false)?;
+            let (map, had_confirmed) = (census(daemon, false)?, this.confirmed.len());
             this.judge(daemon, &map, end);
-            if daemon.now() >= end || this.lacks.iter().all(|(id, lack)| this.is_lasting(*id, lack.0)) {
+            if this.confirmed.len() > had_confirmed {
+                progressed = daemon.now();
+            }
+            let may_join = |id: &u16| joining.contains(id) && daemon.now() < progressed + JOINS_WITHIN;
+            let is_final = |(id, lack): (&u16, &Lack)| {
+                this.is_lasting(*id, lack.0) && !(lack.0 == Reason::Unreachable && may_join(id))
+            };
+            if daemon.now() >= end || this.lacks.iter().all(is_final) {
                 this.find_the_barred(daemon, &map);
                 return Ok(this);
             }

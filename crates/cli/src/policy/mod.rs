@@ -3,8 +3,10 @@
 pub mod changes;
 pub mod confirm;
 pub mod conflicts;
+pub mod format;
 pub mod gateways;
 pub mod hazards;
+pub mod parting;
 pub mod survey;
 pub mod tenants;
 pub mod trust;

@@ -8,6 +8,7 @@ use neap_api::control::policy::hex;
 use neap_api::text::Plain;
 use neap_config::policy::Policy;
 
+use super::parting;
 use super::survey::Survey;
 use crate::check::list;
 
@@ -59,7 +60,14 @@ impl Survey {
         let heard = self.heard();
         let (held, mut lines) = (self.held.as_ref(), Vec::new());
         let version = held.map_or(0, |it| it.version);
-        if self.is_alone() && new.version > version + 1 && new.nodes.keys().any(|it| !heard.contains(&it.0)) {
+        // A new fleet has no encrypted tunnels yet, but its nodes have said at visits that they hold nothing.
+        let is_new =
+            held.is_none() && self.status.policy.as_ref().is_some_and(|it| it.visited_version == Some(0));
+        if self.is_alone()
+            && !is_new
+            && new.version > version + 1
+            && new.nodes.keys().any(|it| !heard.contains(&it.0))
+        {
             lines.push(
                 "the others may hold a later policy than this node, and it was not compared with that".into(),
             );
@@ -72,6 +80,7 @@ impl Survey {
             let certain = BTreeSet::from_iter(self.check(new, &BTreeSet::new()).lines());
             let possible = self.check(new, &others.iter().map(|(id, _)| id.0).collect()).lines();
             lines.extend(possible.into_iter().filter(|it| !certain.contains(it)));
+            lines.extend(held.and_then(|held| parting::on_paper(held, new)));
             if revoked.is_empty() && held.is_some_and(|it| !new.revoked_keys.is_subset(&it.revoked_keys)) {
                 lines.push("a node may still use a key that would be revoked".into());
             }

@@ -24,6 +24,7 @@ pub fn notes(policy: &PolicyStatus) -> Vec<String> {
                 policy.silent_peers
             )
         }),
+        policy.misfit.as_ref().map(|why| format!("This node does not fit the directory: {why}.")),
         unstored.as_ref().map(|why| format!("The policy will not outlast a restart: {why}")),
         refused.as_ref().map(|it| format!("A neighbour's policy was refused: {}", it.why)),
         (!peers.is_empty()).then(|| {

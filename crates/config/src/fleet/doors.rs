@@ -8,9 +8,10 @@ use neap_core::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::tables::RawPolicy;
+use crate::config::Config;
 use crate::keys::PublicKey;
 use crate::peer::{PeerConfig, PeerKind};
-use crate::policy::Policy;
+use crate::policy::{Leg, Policy};
 
 /// Stands for the node behind an interface that only an old file tells of. Any new revocation may be that node's.
 pub const UNKNOWN: u16 = 0;
@@ -45,18 +46,28 @@ impl Doors {
     }
 }
 
+/// Adds the doors in the directory of the `last` policy, which may have outlived the ids file.
+pub fn recall(known: &mut BTreeMap<u16, Doors>, last: &Policy) {
+    for (id, place) in last.directory.iter().flat_map(|it| &it.places) {
+        known.entry(id.0).or_default().keys.extend(place.keys.iter().map(ToString::to_string));
+    }
+    for Leg { from, to, peer } in last.legs(|node| last.nodes[&node].has_interfaces) {
+        known.entry(to.0).or_default().add(from.0, &peer);
+    }
+}
+
 /// Adds the peers in the `files` of an earlier run that are not `known`, as when the ids file was lost. `named` gives the
 /// node whose tunnels usually have a name.
 pub fn recover(
     known: &mut BTreeMap<u16, Doors>,
-    files: &BTreeMap<u16, Vec<PeerConfig>>,
+    files: &BTreeMap<u16, Config>,
     named: &BTreeMap<String, u16>,
 ) {
     let before = known.clone();
     let keys: BTreeSet<_> = before.values().flat_map(|it| &it.keys).collect();
     let tunnels: BTreeSet<_> = before.values().flat_map(Doors::tunnels).collect();
-    for (&neighbour, peers) in files {
-        for peer in peers {
+    for (&neighbour, file) in files {
+        for peer in &file.peers {
             // A tunnel with a name of its own has that after a hyphen.
             let mut stems = std::iter::successors(Some(&*peer.name), |it| Some(it.rsplit_once('-')?.0));
             let far = stems.find_map(|it| named.get(it)).copied();
@@ -97,7 +108,7 @@ pub fn check_known(
     revoked: &[u16],
     raw: &RawPolicy,
     last: Option<&Policy>,
-    files: &BTreeMap<u16, Vec<PeerConfig>>,
+    files: &BTreeMap<u16, Config>,
     known: &mut BTreeMap<u16, Doors>,
     recorded: &BTreeSet<u16>,
 ) -> Result<(), String> {

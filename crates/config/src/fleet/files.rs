@@ -5,29 +5,40 @@ use std::fmt::Write;
 use ipnet::IpNet;
 use neap_api::text::Plain;
 use neap_core::NodeId;
-use neap_packet::{Filter, PRIVATE, numbered};
 use toml::{Table, Value};
 
 use super::members::{End, Member};
 use super::signing::Signing;
 use super::tables::{Inventory, Node};
 use crate::config::GENERATED;
+use crate::keys::PublicKey;
+use crate::numbering::{Network, accept_for};
 use crate::peer::{DEFAULT_PORT, Endpoint};
+use crate::policy::Format;
 use crate::source::Text;
 use crate::values::{interface_name, visible};
 
 const DEFAULT_INTERFACE: &str = "wg-{name}";
 const DEFAULT_KEY_FILE: &str = "/etc/neap/private.key";
 
+pub struct Texts {
+    /// The node's file.
+    pub own: String,
+    /// The same with what the policy carries for that node alone, by which the two are checked.
+    pub whole: String,
+}
+
 impl Inventory {
-    /// The text of a node's file. Beside it come the lines for its networks, if a policy carries those instead.
+    /// The `seeds` are written only for a fleet with a directory.
     pub fn configuration(
         &self,
         member: &Member<'_>,
         all: &[Member<'_>],
         networks: &[Network],
         signing: Option<&Signing>,
-    ) -> Result<(String, String), String> {
+        seeds: &[(String, PublicKey)],
+    ) -> Result<Texts, String> {
+        let has_directory = signing.is_some_and(|it| it.format == Format::Directory);
         let mut settings = self.config.clone();
         let site = member.site.map(|site| &self.site[site]).map(|it| (&it.config, [it.transit, it.drained]));
         let Node { config, transit, drained, .. } = member.node;
@@ -41,7 +52,7 @@ impl Inventory {
             let flags = ["transit", "drained"].into_iter().zip(flags);
             settings.extend(flags.filter_map(|(key, flag)| Some((key.to_owned(), flag?.into()))));
         }
-        if let Some(key) = ["name", "id", "peer", "may_announce", "policy_keys"]
+        if let Some(key) = ["name", "id", "peer", "seed", "may_announce", "policy_keys"]
             .iter()
             .find(|key| settings.contains_key(**key))
         {
@@ -66,22 +77,25 @@ impl Inventory {
         if let Some(site) = member.site {
             settings.entry("site").or_insert(self.site[site].name.get_ref().as_str().into());
         }
+        in_policy.extend(has_directory.then(|| settings.remove_entry("site")).flatten());
         if member.node.public_key.is_some() {
             settings.entry("private_key_file").or_insert(DEFAULT_KEY_FILE.into());
         }
         let mut addresses = Vec::new();
         for network in networks {
-            addresses.push(Value::from(network.host(member.id)?.to_string()));
+            addresses.push(Value::from(network.host(NodeId(member.id))?.to_string()));
         }
-        let public: Vec<_> =
-            networks.iter().map(|it| it.prefix).filter(|&it| Filter::default().check(it).is_err()).collect();
-        if !public.is_empty() {
-            let ranges = public.iter().chain(&PRIVATE).map(IpNet::to_string);
-            settings.entry("accept").or_insert_with(|| ranges.collect::<Vec<_>>().into());
+        if let Some(accept) = accept_for(networks) {
+            settings
+                .entry("accept")
+                .or_insert_with(|| Vec::from_iter(accept.iter().map(IpNet::to_string)).into());
         }
         match settings.remove("addresses") {
             Some(Value::Array(more)) => addresses.extend(more),
             other => addresses.extend(other),
+        }
+        if has_directory && seeds.is_empty() && member.node.public_key.is_some() {
+            settings.insert("seed".into(), Value::Array(Vec::new()));
         }
         let (name, addresses) = (Value::from(member.name), Value::from(addresses));
         let mut text =
@@ -89,12 +103,25 @@ impl Inventory {
 
         write_tables(&mut text, "class", classes)?;
         write_tables(&mut text, "tenant", self.tenant.iter().take_while(|_| signing.is_none()))?;
+        let mut whole = format!("{in_policy}{text}");
         for (far, name, end) in member.peers_in_order(all) {
             let mut peer = self.peer([member, &all[far]], name, &end)?;
             peer.extend(end.bandwidth.map(|bandwidth| ("bandwidth".to_owned(), bandwidth.clone())));
-            let _ = write!(text, "\n[[peer]]\n{peer}");
+            let table = format!("\n[[peer]]\n{peer}");
+            // A visit needs keys, so a node could not fetch the directory that told it of an interface.
+            if !has_directory || peer.contains_key("interface") {
+                text += &table;
+            }
+            whole += &table;
         }
-        Ok((text, in_policy.to_string()))
+        for (endpoint, key) in seeds.iter().filter(|_| member.node.public_key.is_some()) {
+            let _ = write!(
+                text,
+                "\n[[seed]]\nendpoint = {}\npublic_key = \"{key}\"\n",
+                Value::from(endpoint.as_str())
+            );
+        }
+        Ok(Texts { own: text, whole })
     }
 
     pub fn usual_interface(&self) -> &str {
@@ -107,7 +134,7 @@ impl Inventory {
     }
 
     /// An endpoint that names no port has its node's `listen_port`. A bad one of either is refused later, by name.
-    fn with_port(&self, endpoint: &Text, member: &Member<'_>) -> Text {
+    pub fn with_port(&self, endpoint: &Text, member: &Member<'_>) -> Text {
         let site = member.site.map(|site| &self.site[site].config);
         let mut tables = [Some(&member.node.config), site, Some(&self.config)].into_iter().flatten();
         let port = tables.find_map(|table| table.get("listen_port")).and_then(Value::as_integer);
@@ -181,25 +208,4 @@ pub fn write_tables<'a>(
         }
     }
     Ok(())
-}
-
-pub struct Network {
-    prefix: IpNet,
-    /// Addresses have the network's length, which keeps all of it off the hosts' default routes. But that would make
-    /// a broadcast address of the last one, so they have none if a node has that.
-    length: u8,
-}
-
-impl Network {
-    pub fn new(prefix: IpNet, members: &[Member<'_>]) -> Self {
-        let full =
-            members.iter().any(|member| numbered(prefix, NodeId(member.id)) == Some(prefix.broadcast()));
-        Self { prefix, length: if full { prefix.max_prefix_len() } else { prefix.prefix_len() } }
-    }
-
-    fn host(&self, id: u16) -> Result<IpNet, String> {
-        let address = numbered(self.prefix, NodeId(id));
-        let host = address.map(|address| IpNet::new_assert(address, self.length));
-        host.ok_or_else(|| format!("has the id {id}, which is past the end of {}; widen it", self.prefix))
-    }
 }

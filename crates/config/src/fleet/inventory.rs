@@ -9,17 +9,18 @@ use toml::Spanned;
 
 use super::claims;
 use super::doors;
-use super::files::{Network, interface_to, write_tables};
+use super::files::{Texts, interface_to, write_tables};
 use super::ids::Ids;
 use super::members::{Member, oddities};
 use super::reach::{self, Joined};
 use super::roster::Entry;
+use super::seeds::Seeds;
 use super::signing::Signing;
 use super::tables::{Inventory, RawPolicy};
 use crate::classes::RawClass;
 use crate::config::Config;
-use crate::peer::PeerConfig;
-use crate::policy::Policy;
+use crate::numbering::Network;
+use crate::policy::{Format, Policy};
 use crate::source::{Error, MAX_FILE_MIB, Source};
 use crate::tenants::{self, RawTenant};
 use crate::values::{network, routable};
@@ -42,13 +43,13 @@ struct Classes {
 }
 
 impl Source<'_> {
-    /// `last` is the policy that was written before, and `files` reads each node's peers from that time.
+    /// `last` is the policy that was written before, and `files` reads each node's configuration from that time.
     /// `warnings` gets what is allowed but looks like a slip.
     pub(super) fn fleet(
         &self,
         ids: &mut Ids,
         last: Option<&Policy>,
-        files: impl FnOnce() -> BTreeMap<u16, Vec<PeerConfig>>,
+        files: impl FnOnce() -> BTreeMap<u16, Config>,
         warnings: &mut Vec<String>,
     ) -> Result<Fleet, Error> {
         let inventory: Inventory = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
@@ -62,24 +63,33 @@ impl Source<'_> {
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
         let mut members = self.members(&inventory, ids)?;
         self.connect(&inventory, &mut members)?;
+        let has_directory = signing.as_ref().is_some_and(|it| it.format == Format::Directory);
+        self.check_tags(&inventory, has_directory)?;
+        let files = if signing.is_some() { files() } else { BTreeMap::new() };
         let mut revoked_keys = BTreeSet::new();
         if let Some(raw) = &inventory.policy {
             self.check_takes_no_revoked_key(&members, ids, last)?;
             inventory
-                .record_doors(raw, &members, last, &files(), ids)
+                .record_doors(raw, &members, last, &files, ids)
                 .map_err(|problem| self.error(None, problem))?;
             revoked_keys = self.revoked_keys(raw, &members, ids)?;
         }
         ids.policy_dropped = signing.is_none() && !ids.signers.is_empty();
         let revoked_interfaces = self.disconnect_revoked(&inventory, &mut members)?;
         warnings.extend(oddities(&members));
-        let numbering: Vec<_> = networks.iter().map(|&network| Network::new(network, &members)).collect();
+        let numbering: Vec<_> = networks
+            .iter()
+            .map(|&network| Network::new(network, members.iter().map(|it| NodeId(it.id))))
+            .collect();
+        let seeds = has_directory.then(|| Seeds::new(&inventory, &members));
         let (mut texts, mut claims) = (Vec::new(), Vec::new());
         for member in &members {
             let (text, config) = self.check("node", &member.node.name, |_| {
-                let (text, in_policy) =
-                    inventory.configuration(member, &members, &numbering, signing.as_ref())?;
-                let config = Config::parse(self.file, &(in_policy + &text))
+                let had = files.get(&member.id).and_then(|it| it.seeds.as_deref()).unwrap_or_default();
+                let seeds = seeds.as_ref().map(|it| it.of(member, had)).unwrap_or_default();
+                let Texts { own: text, whole } =
+                    inventory.configuration(member, &members, &numbering, signing.as_ref(), &seeds)?;
+                let config = Config::parse(self.file, &whole)
                     .map_err(|error| format!("would get a bad configuration: {}", error.message))?;
                 let entries = config.classes.iter().flat_map(|class| &class.matches);
                 let mut named =
@@ -127,6 +137,9 @@ impl Source<'_> {
             });
             let mut body = self.roster(raw, entries, last, &ids.doors, revoked_keys)?.to_string()
                 + &std::mem::take(&mut table);
+            if has_directory {
+                body += &inventory.directory(&members, claims.iter().map(|it| &it.0));
+            }
             write_tables(&mut body, "class", &inventory.class)
                 .and_then(|()| write_tables(&mut body, "tenant", &inventory.tenant))
                 .map_err(|problem| self.error(None, format!("it {problem}")))?;
@@ -179,7 +192,7 @@ impl Inventory {
         raw: &RawPolicy,
         members: &[Member<'_>],
         last: Option<&Policy>,
-        files: &BTreeMap<u16, Vec<PeerConfig>>,
+        files: &BTreeMap<u16, Config>,
         ids: &mut Ids,
     ) -> Result<(), String> {
         let formers = Vec::from_iter(members.iter().map(|it| (it.id, ids.former_ids(it.name).collect())));
@@ -206,6 +219,9 @@ impl Inventory {
         let nodes =
             members.iter().map(|it| (it.id, it.name)).chain(former.iter().map(|(id, it)| (*id, &*it.name)));
         let named = nodes.flat_map(|(id, name)| [(name.to_owned(), id), (usual(id, name), id)]);
+        last.into_iter().for_each(|last| doors::recall(known, last));
+        recorded
+            .extend(last.iter().flat_map(|it| &it.directory).flat_map(|it| it.places.keys()).map(|it| it.0));
         doors::recover(known, files, &named.collect());
         doors::follow_renumbering(known, formers, &revoked, &ids.revoked_keys);
         doors::check_known(&revoked, raw, last, files, known, &recorded)

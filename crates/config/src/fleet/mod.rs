@@ -3,6 +3,7 @@
 //! Everything is made and checked in memory first, so a bad inventory changes no file.
 
 mod claims;
+mod directory;
 mod doors;
 mod files;
 mod ids;
@@ -11,6 +12,7 @@ mod members;
 mod reach;
 mod revoked_keys;
 mod roster;
+mod seeds;
 mod signing;
 mod tables;
 
@@ -28,7 +30,7 @@ use self::signing::Signing;
 use crate::config::Config;
 use crate::config::GENERATED;
 use crate::disk::replace_among_others;
-use crate::policy::{Lifted, Policy};
+use crate::policy::{Format, Lifted, Policy};
 use crate::source::{Source, read, read_bytes};
 
 /// The policy's name in the directory that gets the configurations.
@@ -64,9 +66,14 @@ pub struct FileChange {
 }
 
 impl FileChange {
-    /// For a configuration that changes: what a reload would do, or why a restart is needed.
-    pub fn reload(&self) -> Option<Result<Vec<String>, String>> {
-        let parse = |text: &Option<String>| text.as_ref().map(|text| Config::parse(&self.file, text));
+    /// For a configuration that changes: what a reload would do once the `policy` is in force, or why a restart is needed.
+    pub fn reload(&self, policy: Option<&Policy>) -> Option<Result<Vec<String>, String>> {
+        let direct = |mut config: Config| {
+            policy.into_iter().for_each(|it| config.follow_directory(it));
+            config
+        };
+        let parse =
+            |text: &Option<String>| text.as_ref().map(|text| Config::parse(&self.file, text).map(direct));
         self.node.as_ref()?;
         Some(match (parse(&self.old)?, parse(&self.new)?) {
             (Ok(old), Ok(new)) => new.changes_from(&old),
@@ -136,6 +143,11 @@ impl Plan {
             let remedy = "if the fleet has a policy already, copy a node's `state_dir/policy-ID` over it, and run this again";
             warnings.push(format!("there was no {}, so this is version 1; {remedy}", file.display()));
         }
+        warnings.extend(match last.as_ref().map(|it| (it.format, policy.format)) {
+            Some((Format::First, Format::Directory)) => Some("the policy changes its format: apply it first, and copy the nodes' files only then".into()),
+            Some((Format::Directory, Format::First)) => Some("the policy changes its format: reload every node with its new file first, and apply it only then".into()),
+            _ => None,
+        });
         let reinstated = last.iter().flat_map(|last| policy.reinstated_since(last));
         warnings.extend(reinstated.map(|who| format!("{who} is no longer revoked")));
         self.add(None, old, Some(text));
@@ -157,8 +169,8 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
     let last = policy_file.symlink_metadata().is_ok().then(|| Policy::load(&policy_file)).transpose();
     last.iter().flatten().for_each(|last| ids.recall(last));
     let source = Source { file: inventory, text: &text };
-    let peers = |old: &Marked| Some((old.id, Config::parse(out, &old.text).ok()?.peers));
-    let files = || present.values().filter_map(peers).collect();
+    let parse = |old: &Marked| Some((old.id, Config::parse(out, &old.text).ok()?));
+    let files = || present.values().filter_map(parse).collect();
     let Fleet { configs, policy } = source.fleet(&mut ids, last.iter().flatten().next(), files, warnings)?;
 
     let is_known = |name: &str, old: &Marked| known.as_ref().is_some_and(|it| it.has_given(name, old.id));

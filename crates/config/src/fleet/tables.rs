@@ -35,6 +35,8 @@ pub struct Site {
     pub name: Text,
     #[serde(default)]
     pub mesh: bool,
+    #[serde(default)]
+    pub tags: Vec<Text>,
     pub transit: Option<bool>,
     pub drained: Option<bool>,
     pub may_announce: Option<Vec<Text>>,
@@ -47,6 +49,8 @@ pub struct Site {
 pub struct Node {
     pub name: Text,
     pub site: Option<Text>,
+    #[serde(default)]
+    pub tags: Vec<Text>,
     pub id: Option<Spanned<i64>>,
     pub public_key: Option<Text>,
     pub next_public_key: Option<Text>,

@@ -11,13 +11,14 @@ use neap_packet::{Class, Origins, Tenant, is_default, numbered};
 use serde::Deserialize;
 use toml::Spanned;
 
+use super::directory::{Directory, Leg, RawPlace};
 use super::envelope::{Endorsement, Envelope, Format, digest, pack, unpack, verify};
 use super::signer::Signer;
 use crate::classes::RawClass;
 use crate::keys::PublicKey;
 use crate::source::{Error, Source, Text, read};
 use crate::tenants::RawTenant;
-use crate::values::{network, node_name, routable, within};
+use crate::values::{network, node_id, node_name, routable};
 
 /// Each revocation's [name](Revocation::name), and the version that lifted it.
 pub type Lifted = BTreeMap<String, u64>;
@@ -36,6 +37,8 @@ pub struct Policy {
     pub retired: Vec<Signer>,
     /// Every node of the inventory that is not revoked.
     pub nodes: BTreeMap<NodeId, Member>,
+    /// The second format has one.
+    pub directory: Option<Directory>,
     /// It allows the revoked nodes nothing.
     pub origins: Arc<Origins>,
     pub classes: Vec<Class>,
@@ -87,6 +90,7 @@ struct RawPolicy {
     #[serde(default)]
     lifted: Lifted,
     nodes: BTreeMap<Text, RawMember>,
+    directory: Option<BTreeMap<Text, RawPlace>>,
     may_announce: BTreeMap<Text, Vec<Text>>,
     #[serde(default)]
     class: Vec<Spanned<RawClass>>,
@@ -135,9 +139,14 @@ impl Policy {
     /// All that the nodes are meant to announce, each with its node. What one merely may announce is not among it.
     pub fn prefixes(&self) -> impl Iterator<Item = (&Member, IpNet)> {
         self.nodes.iter().flat_map(|(&id, member)| {
-            let by_id = self.origins.by_id.iter().filter_map(move |&it| numbered(it, id).map(IpNet::from));
-            by_id.chain(member.addresses.iter().copied()).chain(member.networks()).map(move |it| (member, it))
+            self.addresses_of(id).chain(member.networks()).map(move |it| (member, it))
         })
+    }
+
+    /// Those that follow from the node's id come first.
+    pub fn addresses_of(&self, node: NodeId) -> impl Iterator<Item = IpNet> {
+        let by_id = self.origins.by_id.iter().filter_map(move |&it| numbered(it, node).map(IpNet::from));
+        by_id.chain(self.nodes.get(&node).into_iter().flat_map(|it| it.addresses.iter().copied()))
     }
 
     /// The networks and further addresses that the node has, or had until it was revoked.
@@ -145,6 +154,11 @@ impl Policy {
         let member = self.nodes.get(&node).into_iter();
         let present = member.flat_map(|it| it.networks().chain(it.addresses.iter().copied()));
         present.chain(self.revoked_prefixes.get(&node).into_iter().flatten().copied())
+    }
+
+    /// The directory's tunnels, as the nodes that are `wanted` have them.
+    pub fn legs(&self, wanted: impl Fn(NodeId) -> bool + Copy) -> impl Iterator<Item = Leg> {
+        self.directory.iter().flat_map(move |it| it.legs(wanted, |node| &self.nodes[&node].name))
     }
 
     /// Whether any node is to announce a default route.
@@ -180,9 +194,7 @@ impl Source<'_> {
         raw: RawPolicy,
         Envelope { format, endorsements, signer }: Envelope,
     ) -> Result<Policy, Error> {
-        let id = |field, text: &Text| {
-            self.check(field, text, |it| within(1..=u16::MAX)(&it.parse().or(Err("is no id"))?).map(NodeId))
-        };
+        let id = |field, text: &Text| self.check(field, text, |it| node_id(it));
         let networks = |field, list: &[Text]| self.list(field, list, |text| routable(network(text)?));
         let mut nodes = BTreeMap::new();
         for (key, raw) in raw.nodes {
@@ -195,6 +207,10 @@ impl Source<'_> {
                 revoked_interfaces: raw.revoked_interfaces,
             };
             nodes.insert(id("nodes", &key)?, member);
+        }
+        let directory = raw.directory.as_ref().map(|it| self.directory(it)).transpose()?;
+        if directory.as_ref().is_some_and(|it| !it.places.keys().eq(nodes.keys())) {
+            return Err(self.error(None, "directory: it has other ids than `nodes`".into()));
         }
         let revoked_ids = raw.revoked_ids.into_iter().map(|(key, name)| Ok((id("revoked_ids", &key)?, name)));
         let revoked_ids: BTreeMap<_, _> = revoked_ids.collect::<Result<_, _>>()?;
@@ -218,6 +234,7 @@ impl Source<'_> {
             endorsements,
             retired: raw.retired_signers,
             nodes,
+            directory,
             origins: Arc::new(Origins { revoked, ..self.origins(&raw.may_announce)? }),
             classes: self.signed_classes(&raw.class, Some(&tenants))?,
             tenants,

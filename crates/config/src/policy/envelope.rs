@@ -142,8 +142,10 @@ fn too_large() -> String {
     format!("it is over {MAX_FILE_MIB} MiB, the limit for a policy")
 }
 
+/// A daemon packs its policy at each start, while packets wait. The usual level would save a fifteenth of the bytes, and
+/// take longer than all the rest of reading a directory.
 pub(super) fn pack(text: &str) -> Vec<u8> {
-    let mut encoder = DeflateEncoder::new(Vec::new(), Compression::default());
+    let mut encoder = DeflateEncoder::new(Vec::new(), Compression::new(2));
     encoder.write_all(text.as_bytes()).and_then(|()| encoder.finish()).expect("it writes to memory")
 }
 

@@ -1,9 +1,10 @@
 //! The fleet's policy: what is the same for all nodes, in one file that an administrator's key signs.
 //!
-//! `signer` has the keys, `envelope` the signatures around the text, `contents` what the text says, `lifted` when
-//! a revocation ends, and `succession` when one policy may replace another.
+//! `signer` has the keys, `envelope` the signatures around the text, `contents` what the text says, `directory`
+//! its list of keys and tunnels, `lifted` when a revocation ends, and `succession` when one policy may replace another.
 
 mod contents;
+mod directory;
 mod envelope;
 mod lifted;
 mod signer;
@@ -11,6 +12,7 @@ mod succession;
 
 pub(crate) use self::contents::Lifted;
 pub use self::contents::{Member, Policy};
+pub use self::directory::{Directory, Leg, Place};
 pub(crate) use self::envelope::{Endorsement, seal};
 pub use self::envelope::{Format, MAX_PACKED, digest};
 pub use self::lifted::OVERLOOKS;

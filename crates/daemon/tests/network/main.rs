@@ -1,6 +1,7 @@
 //! The daemon as its users meet it: real processes, interfaces and tools.
 
 mod alerts;
+mod directory;
 mod encrypted;
 mod holes;
 mod middlebox;

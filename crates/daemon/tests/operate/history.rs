@@ -250,3 +250,23 @@ fn every_releases_files_open_whole_and_give_no_all_clear_for_their_time() {
         assert!(answer.contains("node1 has no readings"), "{answer}");
     }
 }
+
+#[test]
+fn the_last_releases_history_opens_whole_with_its_readings() {
+    let _together = together();
+    let released = format!("{}/tests/released/d18e2f61/history-1", env!("CARGO_MANIFEST_DIR"));
+    let world = network(2, &[(1, 2)], |world| {
+        format!("cp {released:?}/*.jsonl {:?}", world.path(1, "state").join("history-1"))
+    });
+    let question = "history --json --limit 1000 --since 2027-01-10T03:00Z --until 2027-01-10T04:05Z";
+    let told: Value = serde_json::from_str(&world.neap(1, question)).unwrap();
+    for file in ["tunnels", "busy-routes", "idle-routes", "overloads"] {
+        for line in fs::read_to_string(format!("{released}/{file}.jsonl")).unwrap().lines() {
+            assert!(
+                told["entries"].as_array().unwrap().contains(&serde_json::from_str(line).unwrap()),
+                "{line}"
+            );
+        }
+    }
+    assert!(!told["readings"].as_array().unwrap().is_empty());
+}

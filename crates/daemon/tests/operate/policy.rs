@@ -64,7 +64,7 @@ fn a_revocation_outlasts_a_bad_reload_a_restart_and_a_blank_disk() {
 
     let checked = fleet(&world, &format!("{inventory}transit = false"), "--check");
     assert_eq!(
-        (&checked["files"][0]["node"], &checked["files"][0]["needs"]),
+        (&checked["files"][1]["node"], &checked["files"][1]["needs"]),
         (&json!("node3"), &json!("restart"))
     );
     assert_eq!(fleet(&world, &inventory, "")["unchanged"], 4);

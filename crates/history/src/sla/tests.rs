@@ -173,6 +173,25 @@ fn a_stored_frame_of_the_first_version_is_read() {
 }
 
 #[test]
+fn the_last_releases_files_give_the_figures_that_it_gave() {
+    let (dir, released) = (tempfile::tempdir().unwrap(), Path::new("../daemon/tests/released/d18e2f61"));
+    for file in fs::read_dir(released.join("history-1/sla")).unwrap().map(Result::unwrap) {
+        fs::write(dir.path().join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+    }
+    let then: Sla = serde_json::from_slice(&fs::read(released.join("sla.json")).unwrap()).unwrap();
+    let store = Store::new(Some(dir.path().into()));
+    store.note(Update { time: then.until + jiff::SignedDuration::from_mins(10), ..Update::default() });
+    let query = Query { destination: None, since: Some(then.since), until: Some(then.until) };
+    let [now, then] = [store.read(&query, None).unwrap(), then].map(|sla| {
+        let figures =
+            sla.rows.into_iter().map(|it| (it.site, it.class, it.packets, it.lost, it.p99_ms, it.worst_ms));
+        Vec::from_iter(figures)
+    });
+    assert!(then.len() > 2);
+    assert_eq!(now, then);
+}
+
+#[test]
 fn a_gap_that_may_have_been_longer_is_unknown_from_the_files_too_until_a_longer_one_is_measured() {
     let dir = tempfile::tempdir().unwrap();
     let store = open(dir.path());

@@ -88,6 +88,7 @@ impl View<'_> {
             repair: id.is_protected().then(|| repairs.get(&id).copied().map(repair).unwrap_or_default()),
         };
         Status {
+            addresses: self.cx.config.addresses.iter().map(|it| it.addr()).collect(),
             name: self.cx.config.name.clone(),
             id: self.cx.config.id.0,
             version: env!("CARGO_PKG_VERSION").into(),
@@ -250,9 +251,13 @@ impl View<'_> {
         let accepted: Vec<_> =
             accepted.filter(|&prefix| self.prefixes.directory().may_serve(node, prefix)).collect();
         let announced = record.into_iter().flat_map(|record| &record.prefixes).map(|prefix| prefix.trunc());
+        let addresses = record
+            .into_iter()
+            .flat_map(|it| it.prefixes.iter().take(it.roles.as_ref().map_or(0, |it| it.addresses.into())));
         Route {
             id: node.0,
             name: record.map(|record| record.name.clone()).unwrap_or_default(),
+            addresses: addresses.filter(|it| accepted.contains(it)).map(|it| it.addr()).collect(),
             prefixes: accepted.to_vec(),
             refused: announced.filter(|prefix| accepted.binary_search(prefix).is_err()).collect(),
             suspended: self.prefixes.directory().suspended(node).to_vec(),

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use neap_api::text::Plain;
 use neap_api::units::MBIT;
-use neap_config::{MAX_PEERS, PeerConfig, PeerKind};
+use neap_config::{Config, MAX_PEERS, PeerConfig, PeerKind};
 use neap_core::{LinkId, LocalNames, Router, Time};
+use neap_packet::path::unmapped;
 use neap_packet::sizing::Sizing;
 use neap_plane::{LinkMeter, MarkTests};
 use neap_tunnel::{Dialer, HandshakeGuard, Locator};
@@ -22,6 +23,24 @@ pub struct Difference {
     pub leaving: Vec<LinkId>,
     /// The peers to [add](Peers::add_all) after that, which may take the same links' numbers.
     pub new: Vec<PeerConfig>,
+}
+
+/// Whether a tunnel can go on, though a directory has given its peer other keys or another endpoint. Old keys serve until a
+/// new one has taken over, and an endpoint matters only if the tunnel is not there already.
+fn can_go_on(config: &Config, peer: &Peer, new: &PeerKind) -> bool {
+    let (Some(policy), Some(dialer)) = (config.policy.as_ref(), peer.dialer()) else { return false };
+    let (
+        PeerKind::Encrypted { endpoint: old, bind: old_bind, .. },
+        PeerKind::Encrypted { endpoint, bind, .. },
+    ) = (&peer.kind, new)
+    else {
+        return false;
+    };
+    let place = dialer.locator.path().map(|it| unmapped(it.remote));
+    policy.directory.is_some()
+        && bind == old_bind
+        && (endpoint == old || endpoint.as_ref().is_none_or(|it| place.is_some() && it.literal() == place))
+        && peer.kind.keys().iter().all(|it| !policy.revoked_keys.contains(it))
 }
 
 impl Peers {
@@ -43,19 +62,24 @@ impl Peers {
             let keys = peer.kind.keys().into_iter().map(Some).chain([None]);
             wanted.extend(keys.map(|key| (peer.kind.with_key(key), peer)));
         }
+        let named = BTreeMap::from_iter(config.peers.iter().map(|peer| (&peer.name, peer)));
         let mut staying = BTreeSet::new();
-        let mut leaving = Vec::new();
+        let (mut leaving, mut readdressed) = (Vec::new(), Vec::new());
         for peer in self.peers.iter_mut().filter(|peer| !matches!(peer.way, Way::Removed)) {
             let link = peer.link;
             let keys = peer.dialer().map(Dialer::key).into_iter().chain(peer.kind.keys()).map(Some);
             let is_interface = peer.dialer().is_none();
             let kept =
                 keys.chain(is_interface.then_some(None)).find_map(|key| wanted.get(&peer.kind.with_key(key)));
+            let kept = kept.or_else(|| named.get(&peer.name).filter(|it| can_go_on(&config, peer, &it.kind)));
             match kept.filter(|kept| staying.insert(&kept.name)) {
                 Some(kept) => {
                     peer.kind.clone_from(&kept.kind);
                     if let Some((dialer, guard)) = peer.dialer_mut().zip(self.handshake_guard.as_ref()) {
                         dialer.set_keys(now, guard, &kept.kind.keys());
+                        if dialer.locator.set_endpoint(kept.kind.endpoint()) {
+                            readdressed.push(link);
+                        }
                     }
                     peer.name.clone_from(&kept.name);
                     if std::mem::replace(&mut peer.bandwidth, kept.bandwidth) != kept.bandwidth {
@@ -65,6 +89,7 @@ impl Peers {
                 None => leaving.push(link),
             }
         }
+        readdressed.into_iter().for_each(|link| self.moved(link));
         let new = config.peers.iter().filter(|peer| !staying.contains(&peer.name));
         Difference { leaving, new: new.cloned().collect() }
     }

@@ -7,7 +7,7 @@ use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Time};
 use neap_packet::path::{Path, unmapped};
 use neap_plane::bump;
-use neap_tunnel::{Dialer, Handshake, Refused, Step, Vetted, callee};
+use neap_tunnel::{Dialer, Handshake, HandshakeGuard, Refused, Step, Vetted, callee};
 
 use super::peer::sender;
 use super::{Overlay, Peers};
@@ -35,6 +35,15 @@ impl Peers {
     fn dialer_of(&mut self, party: Party) -> Option<(LinkId, &mut Dialer)> {
         let Party::Peer { link, serial } = party else { return None };
         Some((link, Some(self.get_mut(link)).filter(|peer| peer.serial == serial)?.dialer_mut()?))
+    }
+
+    pub fn handshake_guard(&mut self) -> Option<&mut HandshakeGuard> {
+        self.handshake_guard.as_mut()
+    }
+
+    /// The key and the path of a node that has just called for a tunnel that this one does not have.
+    pub fn take_stranger(&mut self) -> Option<(PublicKey, Path)> {
+        self.stranger.take()
     }
 
     pub fn handle_handshake(&mut self, cx: &mut Context, now: Time, message: &Handshake) {
@@ -200,10 +209,13 @@ impl Peers {
     }
 
     /// The peer that an initiation claims to be from.
-    fn caller(&self, cx: &mut Context, now: Time, key: PublicKey, call: &Handshake) -> Option<LinkId> {
+    fn caller(&mut self, cx: &mut Context, now: Time, key: PublicKey, call: &Handshake) -> Option<LinkId> {
         let links = self.by_key.get(&key).into_iter().flatten();
         let tunnels = links.filter_map(|&link| Some((link, self.get(link).dialer()?, cx.is_up(link))));
         let link = callee(now, call, &tunnels.collect::<Vec<_>>());
+        if !self.by_key.contains_key(&key) {
+            self.stranger = Some((key, call.path));
+        }
         if link.is_none() {
             let from = unmapped(call.path.remote);
             let is_revoked = cx.config.policy.as_ref().is_some_and(|it| it.revoked_keys.contains(&key));

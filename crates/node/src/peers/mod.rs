@@ -21,6 +21,7 @@ use neap_config::{Bind, PeerKind};
 use neap_core::{LinkId, Router, Span, Time};
 use neap_host::Interface;
 use neap_packet::RateLimit;
+use neap_packet::path::Path;
 use neap_packet::sizing::ProbeBudget;
 use neap_plane::{LinkMeter, Tunnels};
 use neap_tunnel::{Dialer, HandshakeGuard};
@@ -70,6 +71,8 @@ pub struct Peers {
     /// There is one if there is a private key.
     handshake_guard: Option<HandshakeGuard>,
     handshakes: FairQueue<Party, Pending>,
+    /// The latest caller with a key that no peer has.
+    stranger: Option<(PublicKey, Path)>,
     addresses: Addresses,
     /// Those addresses, as of the last [`Self::take_endpoints`].
     endpoints: BTreeSet<IpAddr>,
@@ -99,6 +102,7 @@ impl Peers {
             device,
             handshake_guard: None,
             handshakes: FairQueue::default(),
+            stranger: None,
             addresses: Addresses::default(),
             endpoints: BTreeSet::new(),
             by_key: BTreeMap::new(),

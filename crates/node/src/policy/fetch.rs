@@ -10,7 +10,7 @@ use neap_core::{Span, Time};
 /// A request is repeated after this long without a new piece, and later after twice as long.
 const ASK_AGAIN_AFTER: Span = Span::millis(250);
 /// A neighbour that has sent no new piece for this long is given up. A hub that serves 4,096 peers in turn needs 4 s.
-const STALLED_AFTER: Span = Span::secs(5);
+pub const STALLED_AFTER: Span = Span::secs(5);
 /// A fetch is slow if it has had fewer pieces than one in this time, once its first second is over.
 const SLOW_PIECE: Span = Span::millis(25);
 const HEAD_START: Span = Span::secs(1);

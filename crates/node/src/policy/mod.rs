@@ -10,7 +10,10 @@
 mod catch_up;
 mod fetch;
 mod neighbour;
+mod rounds;
 mod sending;
+mod summary;
+mod visits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,16 +22,19 @@ use neap_api::control::PeerState;
 use neap_api::control::policy::{NO_POLICY_YET, PolicyStatus, Refused, hex};
 use neap_api::text::Plain;
 use neap_config::Config;
-use neap_config::policy::OVERLOOKS;
+use neap_config::policy::{Format, OVERLOOKS};
 use neap_core::wire::{HeldPolicy, Introduction, PolicyFrame, PolicySummary, Versions};
 use neap_core::{LinkId, Span, Time};
 use neap_packet::Tenant;
 use neap_plane::Envelope;
+use neap_tunnel::VisitMessage;
 
 use self::catch_up::CatchUp;
 use self::fetch::Fetch;
 use self::neighbour::Neighbour;
 use self::sending::Sending;
+use self::summary::{piece, summary};
+pub use self::visits::Visits;
 use crate::context::Context;
 use crate::interface::Output;
 use crate::peers::Peers;
@@ -68,27 +74,15 @@ pub struct Policies {
     next_roll_call: Time,
     fetches: BTreeMap<LinkId, Fetch>,
     next_progress: Time,
-    /// The fetched policy that the caller is checking, and the link that it came by.
-    checking: Option<(LinkId, PolicySummary)>,
+    /// The fetched policy that the caller is checking, and the link that it came by, unless a visit brought it.
+    checking: Option<(Option<LinkId>, PolicySummary)>,
     sending: Sending,
+    visits: Visits,
     refused: Option<Refused>,
     /// The digest of the policy that was last written to the disk, and how that went.
     stored: Option<(u64, Result<(), String>)>,
     next_review: Time,
-}
-
-fn summary(config: &Config) -> Option<PolicySummary> {
-    config.follows_policy().then(|| match config.policy.as_deref() {
-        None => PolicySummary::default(),
-        Some(it) if it.is_vouched_for_by(&config.policy_keys) => PolicySummary {
-            version: it.version,
-            digest: it.digest,
-            revocations: it.revocations,
-            size: it.packed.len() as u32,
-        },
-        // The keys have been changed under it. It stays in force, but is offered to nobody, and any version may replace it.
-        Some(it) => PolicySummary { revocations: it.revocations, ..PolicySummary::default() },
-    })
+    next_visit: Time,
 }
 
 fn send(cx: &mut Context, peers: &Peers, link: LinkId, frame: PolicyFrame<'_>) {
@@ -130,9 +124,11 @@ impl Policies {
             next_progress: now,
             checking: None,
             sending: Sending::default(),
+            visits: Visits::default(),
             refused: None,
             stored: None,
             next_review: own.map_or(Time::NEVER, |_| now),
+            next_visit: own.map_or(Time::NEVER, |_| now),
         };
         if policies.is_uninstructed(&cx.config) {
             tracing::info!("refusing this node's own traffic until it has a policy");
@@ -231,6 +227,11 @@ impl Policies {
             return;
         }
         self.sending.clear();
+        self.visits.policy_changed();
+        // Whoever gave the node its first tunnels may have missed a revocation that the other peers know of.
+        if old.peers.is_empty() {
+            self.catch_up = Some(CatchUp::new(now, own.digest, None));
+        }
         self.refused = None;
         for (link, serial) in serials {
             let neighbour = self.neighbours.entry(link).or_insert_with(|| Neighbour::new(serial));
@@ -254,18 +255,19 @@ impl Policies {
         let Some((link, offer)) = self.checking.take() else { return };
         self.next_review = now;
         // A neighbour can also offer one policy, and send another that is genuine but older.
-        if self.own.is_some_and(|own| own.version < offer.version) {
+        if let Some(link) = link.filter(|_| self.own.is_some_and(|own| own.version < offer.version)) {
             self.neighbours.entry(link).and_modify(|it| it.fail(now));
         }
         let Err(why) = outcome else { return };
         if self.own.is_some_and(|own| own.version < offer.version) {
             if self.refused.as_ref().is_none_or(|last| last.why != why) {
-                tracing::warn!("refusing a policy from {}: {why}", Plain(&peers.get(link).name));
+                let sender = link.map_or("a node without a tunnel", |link| &peers.get(link).name);
+                cx.log.refusal(now, format_args!("refusing a policy from {}: {why}", Plain(sender)));
             }
             // One of the two goes on admitting a node that the other has revoked, and would lead it back. The digest of
             // the revocations leaves closed interfaces out.
-            if why.starts_with(OVERLOOKS) || self.own.is_some_and(|own| own.revocations != offer.revocations)
-            {
+            let differs = self.own.is_some_and(|own| own.revocations != offer.revocations);
+            if let Some(link) = link.filter(|_| differs || why.starts_with(OVERLOOKS)) {
                 end_epoch(cx, now, link);
             }
             self.refused = Some(Refused { digest: hex(offer.digest), why });
@@ -309,6 +311,10 @@ impl Policies {
                 .filter_map(|it| Some(it.barred(now, policy, own)?.0))
                 .collect(),
             silent_peers: self.silent(peers).count(),
+            newest_format: Some(Format::Directory.into()),
+            visited_version: self.visits.newest_told(),
+            directed_peers: self.config.directed_peers,
+            misfit: self.config.directory_warning(),
             conflicting_ids: rivals.clone().filter_map(|(_, it)| Some(it.node?.0)).collect(),
             conflicting_peers: rivals.map(|(&link, _)| peers.get(link).name.clone()).collect(),
         })
@@ -454,11 +460,12 @@ impl Policies {
         self.fetches
             .values()
             .map(Fetch::deadline)
-            .fold(self.next_review.min(self.sending.deadline()), Time::min)
+            .fold(self.next_review.min(self.sending.deadline()).min(self.next_visit), Time::min)
     }
 
-    pub fn advance(&mut self, cx: &mut Context, now: Time, peers: &Peers) {
+    pub fn advance(&mut self, cx: &mut Context, now: Time, peers: &mut Peers) {
         let Some(own) = self.own else { return };
+        self.pay_visits(cx, now, peers);
         if now >= self.next_roll_call {
             self.call_the_roll(cx, now, peers);
         }
@@ -478,17 +485,40 @@ impl Policies {
         if self.checking.is_none()
             && let Some((link, fetch)) = self.fetches.extract_if(.., |_, it| it.is_whole()).next()
         {
-            self.checking = Some((link, fetch.offer));
+            self.checking = Some((Some(link), fetch.offer));
             cx.out.push(Output::CheckPolicy(fetch.into_bytes()));
         }
-        let Some(policy) = &self.config.policy else { return };
+        if self.checking.is_none()
+            && let Some((offer, packed)) = self.visits.take_fetched()
+        {
+            self.checking = Some((None, offer));
+            cx.out.push(Output::CheckPolicy(packed));
+        }
         while let Some((link, index)) =
             self.sending.poll(now, |link| cx.router.control_time(now, link, PolicyFrame::PIECE_BYTES))
         {
-            if let Some(bytes) = policy.packed.chunks(PolicyFrame::PIECE_BYTES).nth(index.into()) {
-                send(cx, peers, link, PolicyFrame::Piece { digest: policy.digest, index, bytes });
-            }
+            piece(&self.config, index).into_iter().for_each(|piece| send(cx, peers, link, piece));
         }
+    }
+
+    pub fn take_visit(&mut self, cx: &Context, now: Time, peers: &mut Peers, message: &VisitMessage) {
+        if let Some(guard) = peers.handshake_guard() {
+            self.visits.receive(now, guard, &cx.config, message);
+        }
+    }
+
+    fn pay_visits(&mut self, cx: &mut Context, now: Time, peers: &mut Peers) {
+        self.next_visit = Time::NEVER;
+        let stranger = peers.take_stranger();
+        let Some(guard) = peers.handshake_guard() else { return };
+        if let Some((key, path)) = stranger {
+            self.visits.call_back(now, guard, &cx.config, key, path);
+        }
+        self.visits.advance(now, guard, &cx.config, &cx.routed);
+        for (message, path) in self.visits.take_outbox() {
+            cx.out.transmit(Via::Bare(LinkId(0), path), message);
+        }
+        self.next_visit = self.visits.deadline();
     }
 
     /// The neighbours that are not asked for the policy would otherwise take this node for one that refuses it.
@@ -520,7 +550,7 @@ impl Policies {
         offers.sort_by_key(|(_, neighbour, offer)| (neighbour.failures(), std::cmp::Reverse(offer.version)));
         for (link, neighbour, offer) in offers {
             self.next_review = now + REVIEW_EVERY;
-            let is_coming = self.checking.is_some_and(|(by, it)| by == link || it == offer)
+            let is_coming = self.checking.is_some_and(|(by, it)| by == Some(link) || it == offer)
                 || self.fetches.iter().any(|(&by, it)| by == link || it.offer == offer && !it.is_slow(now));
             if !is_coming && !neighbour.is_resting(now) && self.fetches.len() < MOST_FETCHES {
                 self.fetches.insert(link, Fetch::new(now, offer));

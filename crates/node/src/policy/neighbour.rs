@@ -1,9 +1,11 @@
 //! What is known of one neighbour's policy, and whether that neighbour may be admitted.
 
 use neap_api::control::PeerState;
-use neap_config::policy::{MAX_PACKED, Policy};
+use neap_config::policy::Policy;
 use neap_core::wire::PolicySummary;
 use neap_core::{Arrival, NodeId, Span, Time};
+
+use super::summary::is_worth_fetching;
 
 /// News of a policy is repeated after this long unless it is answered, and then after twice as long each time.
 const TELL_AGAIN_AFTER: Span = Span::millis(200);
@@ -110,8 +112,7 @@ impl Neighbour {
 
     /// What it holds, if that is worth fetching.
     pub fn newer(&self, policy: Option<&Policy>, own: PolicySummary) -> Option<PolicySummary> {
-        let is_sound = |it: &PolicySummary| (1..=MAX_PACKED).contains(&(it.size as usize));
-        self.offer.filter(|it| it.version > own.version && is_sound(it) && !self.is_revoked(policy))
+        self.offer.filter(|&it| is_worth_fetching(it, own) && !self.is_revoked(policy))
     }
 
     pub fn tell_anew(&mut self, now: Time) {

@@ -1,5 +1,6 @@
 //! The fleet's policy: how it spreads, whom it keeps out, and what `neap apply` says.
 
+mod directory;
 mod exits;
 mod harm;
 mod lasting;
@@ -31,6 +32,8 @@ struct Fleet {
     /// The inventory, but for its `[policy]` table. `#N` marks the place for more lines about node N.
     inventory: String,
     signing: String,
+    /// Nodes whose files are written here have the first, unless a test asks for another.
+    format: Option<u8>,
 }
 
 impl Fleet {
@@ -54,8 +57,13 @@ impl Fleet {
                 network.plug_delayed(&[(a, b, 10)]);
             }
         }
-        let mut fleet =
-            Self { network, desk: tempfile::tempdir().unwrap(), inventory, signing: "key = 'a'".into() };
+        let mut fleet = Self {
+            network,
+            desk: tempfile::tempdir().unwrap(),
+            inventory,
+            signing: "key = 'a'".into(),
+            format: Some(1),
+        };
         for node in 1..=nodes {
             fleet.network.configure(node, "state_dir = 'state'");
             fleet.trust(node, Some("a"));
@@ -97,7 +105,9 @@ impl Fleet {
     }
 
     fn plan(&self) -> Result<fleet::Plan, String> {
-        fs::write(self.path("fleet.toml"), format!("{}[policy]\n{}", self.inventory, self.signing)).unwrap();
+        let format = self.format.map(|it| format!("format = {it}\n")).unwrap_or_default();
+        fs::write(self.path("fleet.toml"), format!("{}[policy]\n{format}{}", self.inventory, self.signing))
+            .unwrap();
         fleet::plan(&self.path("fleet.toml"), &self.path("out"), &mut Vec::new()).map_err(|it| it.to_string())
     }
 
@@ -883,12 +893,12 @@ fn a_node_that_was_cut_off_catches_up_before_it_admits_a_peer() {
 
 /// To node 4 this is just like the death of node 1, after which it must go on with its other peer.
 #[test]
-#[should_panic(expected = "known issue: only the stolen node answers")]
+#[should_panic(expected = "threat model: only the stolen node answers")]
 fn a_node_that_only_the_stolen_one_answers_keeps_it_out() {
     assert_eq!(
         exchanged_after_an_outage(true, Span::secs(10)),
         0,
-        "known issue: only the stolen node answers"
+        "threat model: only the stolen node answers"
     );
 }
 
@@ -936,7 +946,7 @@ fn a_node_that_is_cut_off_for_refusing_a_policy_is_told_from_a_dead_one() {
 
 /// The others still admit the revoked node, and only the administrator's key can make one policy of the two.
 #[test]
-#[should_panic(expected = "known issue: an overlooked revocation parts the fleet")]
+#[should_panic(expected = "threat model: an overlooked revocation parts the fleet")]
 fn a_node_that_refuses_a_policy_for_lacking_a_revocation_rejoins() {
     let mut fleet = with_an_overlooked_revocation(true);
     // The revocation must hold for node 4, even if the stolen node comes by the others and under another id.
@@ -948,7 +958,7 @@ fn a_node_that_refuses_a_policy_for_lacking_a_revocation_rejoins() {
     fleet.network[stream].source = [10, 9, 0, 9].into();
     fleet.network.run_for(Span::secs(20));
     assert_eq!(fleet.arrived(&[stream]), 0);
-    assert!(fleet.network.status(4).reachable > 0, "known issue: an overlooked revocation parts the fleet");
+    assert!(fleet.network.status(4).reachable > 0, "threat model: an overlooked revocation parts the fleet");
 }
 
 #[test]

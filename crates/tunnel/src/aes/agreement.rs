@@ -23,7 +23,7 @@ use super::keys::{OpeningKey, SealingKey, secret};
 use crate::key_list::retain;
 use crate::message::Index;
 
-/// The second byte of an offer or answer. No WireGuard message starts with it, so version 0.3.0 ignores them.
+/// The second byte of an offer or answer. No WireGuard message starts with it.
 const AES_256_GCM: u8 = 0x80;
 /// An unanswered offer is repeated after this long, and after twice as long each further time.
 const FIRST_RETRY: Span = Span::millis(100);

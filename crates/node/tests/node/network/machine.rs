@@ -21,7 +21,7 @@ use neap_node::saved::Saved;
 use neap_node::{ClientId, HostRequest, Input, KeyWork, Node, Now, Output, Start};
 use neap_packet::{Change, Filter, Traffic};
 use neap_plane::{Envelope, Mailbox, Plane, Snapshot};
-use neap_tunnel::Handshake;
+use neap_tunnel::{Handshake, VisitMessage};
 use parking_lot::Mutex;
 
 use super::HostClock;
@@ -42,6 +42,11 @@ impl Mailbox for Inbox {
     fn packet(&self, envelope: Envelope, datagram: &[u8], can_wait: bool) -> bool {
         self.is_urgent.fetch_or(!can_wait, Relaxed);
         self.mail.packet(envelope, datagram, can_wait)
+    }
+
+    fn visit(&self, message: VisitMessage) -> bool {
+        self.is_urgent.store(true, Relaxed);
+        self.mail.visit(message)
     }
 
     fn handshake(&self, handshake: Handshake) -> bool {
@@ -371,6 +376,9 @@ impl Machine {
         }
         for (envelope, datagram) in inbox.mail.take_packets() {
             node.handle(now, Input::Packet(envelope, &datagram));
+        }
+        for message in inbox.mail.take_visits() {
+            node.handle(now, Input::Visit(&message));
         }
         for handshake in inbox.mail.take_handshakes() {
             node.handle(now, Input::Handshake(&handshake));

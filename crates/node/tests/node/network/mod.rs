@@ -25,7 +25,7 @@ pub use self::host_clock::HostClock;
 use self::machine::Machine;
 pub use self::stream::{Stream, StreamId};
 use self::wire::Wire;
-pub use self::wire::{Shaper, length, underlay_address, withhold};
+pub use self::wire::{Shaper, is_of_a_visit, length, underlay_address, withhold};
 
 /// From the exit of one daemon to the first turn of the next, if that is started at once.
 const START_TAKES: Span = Span::millis(30);
@@ -95,6 +95,13 @@ impl Network {
                     &format!("[[peer]]\nname = 'to{far}'\npublic_key = '{key}'\n{endpoint}\n");
                 self.wires.push(Wire::new(near, far, None, Span::millis(delay_ms)));
             }
+        }
+    }
+
+    /// Lets any two hosts reach each other's `listen_port`, and configures no tunnel.
+    pub fn connect_hosts(&mut self, delay: Span) {
+        for (from, to) in (1..=self.machines.len()).flat_map(|from| (1..from).map(move |to| (from, to))) {
+            self.wires.extend([Wire::new(from, to, None, delay), Wire::new(to, from, None, delay)]);
         }
     }
 
@@ -196,7 +203,10 @@ impl Network {
             }
             for datagram in machine.io.take_sent() {
                 let wire = self.wires.iter_mut().find(|wire| wire.from == node && wire.is_on(&datagram.path));
-                wire.expect("it goes to a peer").send(now, datagram, Span(self.rng.random_range(0..20)));
+                match wire {
+                    Some(wire) => wire.send(now, datagram, Span(self.rng.random_range(0..20))),
+                    None => assert!(is_of_a_visit(&datagram), "it goes to no peer"),
+                }
             }
             for packet in machine.io.take_delivered() {
                 Stream::receive(&mut self.streams, now, node, &packet);

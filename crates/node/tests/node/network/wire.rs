@@ -37,6 +37,10 @@ pub fn withhold(capability: Capabilities, datagram: &mut Datagram) {
     }
 }
 
+pub fn is_of_a_visit(datagram: &Datagram) -> bool {
+    datagram.path.socket != PLAIN && datagram.bytes[1] == 1
+}
+
 /// A token bucket with a queue, as Linux's `tbf`. Without a queue it is a policer. Its clones share the bucket, as tunnels
 /// share an uplink.
 #[derive(Clone)]

@@ -23,12 +23,12 @@ struct Operator {
 impl Operator {
     /// Three hosts, of which the inventory lists the first so many. Those run.
     fn new(has_policy: bool, listed: usize) -> Self {
-        let mut it = Self { fleet: Fleet::new(3, &TRIANGLE, true), has_policy };
+        let mut it = Self { fleet: Fleet { format: None, ..Fleet::new(3, &TRIANGLE, true) }, has_policy };
         it.list(listed);
         it.copy_files();
         (1..=listed).for_each(|node| it.fleet.network.start(node));
-        it.fleet.network.converge();
         it.roll_out("");
+        it.fleet.network.converge();
         it
     }
 

@@ -53,9 +53,9 @@ fn network_of(node: usize) -> String {
 }
 
 impl Trial {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, format: u8) -> Self {
         let is_encrypted = seed.is_multiple_of(2);
-        let mut fleet = Fleet::new(NODES, &TUNNELS, is_encrypted);
+        let mut fleet = Fleet { format: Some(format), ..Fleet::new(NODES, &TUNNELS, is_encrypted) };
         fleet.network.configure(2, "accept = ['0.0.0.0/0', 'fd00::/8']");
         fleet.network.start_all();
         let inventory = Inventory { exit: 3, key: "a".into(), ..Inventory::default() };
@@ -258,9 +258,18 @@ impl Trial {
 
 #[test]
 fn no_accident_unguards_readmits_or_cuts_off() {
+    try_accidents(1);
+}
+
+#[test]
+fn nor_does_any_in_a_fleet_with_a_directory() {
+    try_accidents(2);
+}
+
+fn try_accidents(format: u8) {
     let first = 100 * std::env::var("NEAP_SEED").map_or(0, |it| it.parse::<u64>().unwrap());
     for seed in first..first + 8 {
-        let mut trial = Trial::new(seed);
+        let mut trial = Trial::new(seed, format);
         for _ in 0..20 {
             if trial.rng.random_bool(0.6) {
                 trial.change_the_policy()

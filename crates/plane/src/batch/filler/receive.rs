@@ -57,7 +57,12 @@ impl Filler<'_> {
             let tunnels = &self.snapshot.tunnels;
             let found = secure::link_of(message).and_then(|link| Some((link, tunnels.get(link)?)));
             let Some((link, tunnel @ Tunnel { session: Some(session), .. })) = found else {
-                totals.refuse(Refused::Unauthentic);
+                match tunnels.visit(path, message) {
+                    Some(visit) => {
+                        bump(&totals.overload_drops, usize::from(!self.plane.mailbox.visit(visit)))
+                    }
+                    None => totals.refuse(Refused::Unauthentic),
+                }
                 continue;
             };
             match session.open(message, opened) {

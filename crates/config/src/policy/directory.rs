@@ -1,0 +1,212 @@
+//! The directory in a policy of the second format: where each node is, which keys it has, and the fleet's tunnels.
+//!
+//! Each tunnel stands once, with the node that has the lower id. It is encrypted if both its ends have keys, and is an
+//! interface otherwise. Most tunnels have nothing of their own to say, and take only an id in the text.
+
+use std::collections::BTreeMap;
+
+use neap_core::{NodeId, Rate};
+use serde::Deserialize;
+use toml::{Spanned, Value};
+
+use crate::keys::PublicKey;
+use crate::peer::{Bind, DEFAULT_PORT, Endpoint, PeerConfig, PeerKind};
+use crate::source::{Error, Source, Text};
+use crate::values::{bandwidth, interface_name, node_id, node_name};
+
+pub struct Directory {
+    /// It has the same ids as the policy's `nodes`.
+    pub places: BTreeMap<NodeId, Place>,
+    pub tunnels: Vec<Tunnel>,
+    by_key: BTreeMap<PublicKey, NodeId>,
+}
+
+/// What the directory says of one node.
+#[derive(Debug, PartialEq)]
+pub struct Place {
+    /// Empty if there is none.
+    pub site: String,
+    /// Its site's, and its own.
+    pub tags: Vec<String>,
+    /// There are two while the key is being rotated.
+    pub keys: Vec<PublicKey>,
+    /// How its neighbours reach it, unless a tunnel says otherwise.
+    pub door: Door,
+    pub transit: bool,
+}
+
+/// The way to one end of a tunnel.
+#[derive(Debug, Default, PartialEq)]
+pub struct Door {
+    /// Where an encrypted tunnel calls it.
+    pub endpoint: Option<Endpoint>,
+    /// The neighbour's name for a tunnel that is not encrypted.
+    interface: Option<String>,
+}
+
+#[derive(PartialEq)]
+pub struct Tunnel {
+    /// The lower id is first.
+    pub ends: [NodeId; 2],
+    details: Option<Box<Details>>,
+}
+
+/// The arrays are in the order of the tunnel's ends.
+#[derive(Default, PartialEq)]
+struct Details {
+    name: Option<String>,
+    bandwidth: Option<Rate>,
+    doors: [Door; 2],
+    binds: [Option<Bind>; 2],
+}
+
+/// One direction of a tunnel.
+#[derive(Debug, PartialEq)]
+pub struct Leg {
+    pub from: NodeId,
+    pub to: NodeId,
+    /// As the node `from` has it.
+    pub peer: PeerConfig,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RawPlace {
+    site: Option<Text>,
+    #[serde(default)]
+    tags: Vec<Text>,
+    #[serde(default)]
+    keys: Vec<Text>,
+    endpoint: Option<Text>,
+    interface: Option<Text>,
+    transit: Option<bool>,
+    #[serde(default)]
+    neighbours: Vec<u16>,
+    #[serde(default)]
+    tunnels: Vec<RawTunnel>,
+}
+
+/// The node that lists it is its end `a`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RawTunnel {
+    b: u16,
+    name: Option<Text>,
+    bandwidth: Option<Spanned<Value>>,
+    a_endpoint: Option<Text>,
+    b_endpoint: Option<Text>,
+    a_interface: Option<Text>,
+    b_interface: Option<Text>,
+    a_bind: Option<Text>,
+    b_bind: Option<Text>,
+}
+
+impl Directory {
+    pub fn node_with_key(&self, key: &PublicKey) -> Option<NodeId> {
+        self.by_key.get(key).copied()
+    }
+
+    /// Both directions of each tunnel, as far as their near end is `wanted`. `name_of` gives a node's name.
+    pub(super) fn legs<'a>(
+        &'a self,
+        wanted: impl Fn(NodeId) -> bool,
+        name_of: impl Fn(NodeId) -> &'a str,
+    ) -> impl Iterator<Item = Leg> {
+        let directions = self.tunnels.iter().flat_map(|tunnel| [(tunnel, 0), (tunnel, 1)]);
+        directions.filter(move |(tunnel, near)| wanted(tunnel.ends[*near])).filter_map(
+            move |(tunnel, near)| {
+                let (from, to) = (tunnel.ends[near], tunnel.ends[1 - near]);
+                Some(Leg { from, to, peer: self.peer(tunnel, near, name_of(to))? })
+            },
+        )
+    }
+
+    fn peer(&self, tunnel: &Tunnel, near: usize, far_name: &str) -> Option<PeerConfig> {
+        let plain = Details::default();
+        let Details { name, bandwidth, doors, binds } = tunnel.details.as_deref().unwrap_or(&plain);
+        let [here, there] = [near, 1 - near].map(|end| &self.places[&tunnel.ends[end]]);
+        let named = |stem: &str| name.as_ref().map_or(stem.into(), |name| format!("{stem}-{name}"));
+        let door = &doors[1 - near];
+        let (name, kind) = match there.keys.first().filter(|_| !here.keys.is_empty()) {
+            Some(&key) => {
+                let endpoint = door.endpoint.as_ref().or(there.door.endpoint.as_ref()).cloned();
+                let (next_key, bind) = (there.keys.get(1).copied(), binds[near].clone());
+                (named(far_name), PeerKind::Encrypted { key, next_key, endpoint, bind })
+            }
+            None => {
+                let interface = door.interface.clone().or(there.door.interface.as_deref().map(named))?;
+                (interface.clone(), PeerKind::Interface(interface))
+            }
+        };
+        Some(PeerConfig { name, kind, bandwidth: *bandwidth })
+    }
+}
+
+impl Source<'_> {
+    pub(super) fn directory(&self, raw: &BTreeMap<Text, RawPlace>) -> Result<Directory, Error> {
+        let (mut places, mut tunnels, mut by_key) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+        for (id, raw) in raw {
+            let id = self.check("directory", id, |it| node_id(it))?;
+            let place = self.place(raw)?;
+            by_key.extend(place.keys.iter().map(|&key| (key, id)));
+            places.insert(id, place);
+            tunnels
+                .extend(raw.neighbours.iter().map(|&far| Tunnel { ends: [id, NodeId(far)], details: None }));
+            for tunnel in &raw.tunnels {
+                tunnels.push(Tunnel {
+                    ends: [id, NodeId(tunnel.b)],
+                    details: Some(self.details(tunnel)?.into()),
+                });
+            }
+        }
+        if let Some(Tunnel { ends: [a, b], .. }) =
+            tunnels.iter().find(|it| it.ends[0] >= it.ends[1] || !places.contains_key(&it.ends[1]))
+        {
+            return Err(
+                self.error(None, format!("directory: {a} has a tunnel to {b}, which is no later node"))
+            );
+        }
+        tunnels.sort_by_key(|it| it.ends);
+        Ok(Directory { places, tunnels, by_key })
+    }
+
+    fn place(&self, raw: &RawPlace) -> Result<Place, Error> {
+        let name = |field, text: &Text| self.check(field, text, |it| node_name(it));
+        let key = |text| {
+            self.check("keys", text, |it: &String| PublicKey::parse_signed(it).ok_or("is no key".into()))
+        };
+        Ok(Place {
+            site: raw.site.as_ref().map_or(Ok(String::new()), |it| name("site", it))?,
+            tags: raw.tags.iter().map(|it| name("tags", it)).collect::<Result<_, _>>()?,
+            keys: raw.keys.iter().map(key).collect::<Result<_, _>>()?,
+            door: self.door(&raw.endpoint, &raw.interface)?,
+            transit: raw.transit.unwrap_or(true),
+        })
+    }
+
+    fn door(&self, endpoint: &Option<Text>, interface: &Option<Text>) -> Result<Door, Error> {
+        let host = |text: &String| Endpoint::parse(text, DEFAULT_PORT).ok_or("is no host to call".into());
+        Ok(Door {
+            endpoint: endpoint.as_ref().map(|it| self.check("endpoint", it, host)).transpose()?,
+            interface: interface
+                .as_ref()
+                .map(|it| self.check("interface", it, |it| interface_name(it)))
+                .transpose()?,
+        })
+    }
+
+    fn details(&self, raw: &RawTunnel) -> Result<Details, Error> {
+        let bind = |text: &Option<Text>| {
+            text.as_ref().map(|it| self.check("bind", it, |it| Bind::parse(it, None, ""))).transpose()
+        };
+        Ok(Details {
+            name: raw.name.as_ref().map(|it| self.check("name", it, |it| node_name(it))).transpose()?,
+            bandwidth: raw.bandwidth.as_ref().map(|it| self.check("bandwidth", it, bandwidth)).transpose()?,
+            doors: [
+                self.door(&raw.a_endpoint, &raw.a_interface)?,
+                self.door(&raw.b_endpoint, &raw.b_interface)?,
+            ],
+            binds: [bind(&raw.a_bind)?, bind(&raw.b_bind)?],
+        })
+    }
+}

@@ -1,0 +1,71 @@
+//! A fleet whose tunnels come from its policy. `crates/node` tests the directory's changes in virtual time.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+
+use crate::world::World;
+
+#[test]
+fn a_file_with_only_a_name_keys_and_a_seed_joins_and_comes_back_with_any_disk() {
+    let mut world = World::new(3, &[]);
+    world.wire(1, 2);
+    world.wire(2, 3);
+    let [key, file, out, policy] =
+        ["key", "inventory", "out", "out/fleet.policy"].map(|kind| world.path(0, kind));
+    let signer = world.neap(1, &format!("keygen --signing {key:?}"));
+    let places = |world: &World, node, table: &str| {
+        let [socket, state, key] = ["sock", "state", "key"].map(|kind| world.path(node, kind));
+        format!(
+            "{table}control_socket = {socket:?}\n{table}state_dir = {state:?}\n{table}private_key_file = {key:?}\n"
+        )
+    };
+    let entry = |world: &World, node, lines| {
+        let (key, places) = (world.key(node), places(world, node, "config."));
+        format!("[[node]]\nname = 'node{node}'\npublic_key = '{key}'\n{places}{lines}\n")
+    };
+    let roll_out = |world: &World, inventory: &str| {
+        fs::write(&file, inventory).unwrap();
+        world.neap(1, &format!("fleet {file:?} --out {out:?}"))
+    };
+    let mut inventory = format!("networks = ['10.9.0.0/24', 'fd00:9::/64']\npolicy.key = {key:?}\n");
+    inventory += &(entry(&world, 1, "") + &entry(&world, 2, "endpoint = '192.168.12.2'\ntags = ['eu']"));
+    inventory += "[[tunnel]]\na = 'node1'\nb = 'node2'\n";
+    roll_out(&world, &inventory);
+    for node in [1, 2] {
+        fs::copy(out.join(format!("node{node}.toml")), world.path(node, "toml")).unwrap();
+        world.start(node);
+        world.until("it answers", || world.status(node).is_some());
+    }
+    assert_eq!(world.neap(1, "hosts"), "10.9.0.1\tnode1\nfd00:9::1\tnode1\n");
+    assert!(world.neap(2, &format!("apply {policy:?}")).contains("on 2 of 2 nodes"));
+
+    world.key(3);
+    let seed = format!("[[seed]]\nendpoint = '192.168.23.2'\npublic_key = '{}'", world.key(2));
+    let own = format!("name = 'node3'\npolicy_keys = ['{}']\n{}{seed}", signer.trim(), places(&world, 3, ""));
+    fs::write(world.path(3, "toml"), own).unwrap();
+    world.start(3);
+    world.until("it waits", || world.read(3, "log").contains("waiting for a policy that lists node3"));
+    world.signal(3, Signal::SIGTERM);
+    assert!(world.reap(3));
+    world.start(3);
+    inventory += &entry(&world, 3, "transit = false");
+    inventory += "[[tunnel]]\na = 'node2'\nb = 'node3'\na_endpoint = '192.168.23.2'\n";
+    assert!(roll_out(&world, &inventory).contains("1 new, 1 changed, 2 unchanged"));
+    assert!(world.neap(1, &format!("apply {policy:?}")).contains("on 3 of 3 nodes"));
+    assert_eq!(world.neap(3, "reload").trim(), "nothing changed");
+    let hosts = world.neap(3, "hosts --tag eu --domain example.net");
+    assert_eq!(hosts, "10.9.0.2\tnode2.example.net node2\nfd00:9::2\tnode2.example.net node2\n");
+
+    for (node, is_blank) in [(3, false), (3, true), (2, true), (1, true)] {
+        world.crash(node);
+        if is_blank {
+            fs::remove_dir_all(world.path(node, "state")).unwrap();
+        }
+        world.start(node);
+        world.until("it is back", || world.status(node).is_some_and(|it| it.reachable == 2));
+        world.converge();
+        world.ping(1, 3);
+    }
+    assert!(world.status(3).is_some_and(|it| it.id == 3 && it.never_transit));
+}

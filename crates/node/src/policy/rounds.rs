@@ -1,0 +1,97 @@
+//! Whom a node visits of its own accord, and when.
+//!
+//! If a fleet is parted, at least one part has no more than half of its nodes. So a node makes rounds while it reaches no
+//! more than that and is getting no further, and while it has no directory at all. In a whole fleet nobody does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddrV6;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use neap_config::keys::PublicKey;
+use neap_config::policy::Directory;
+use neap_config::{Config, Endpoint};
+use neap_core::{NodeId, Span, Time};
+use neap_packet::path::mapped;
+use neap_tunnel::Lookup;
+
+/// Each round has one call to a seed, and one to another node of the directory, as the seeds may be gone.
+pub const ROUND: Span = Span::secs(1);
+const LOOK_FOR_ADDRESSES_EVERY: Span = Span::millis(50);
+/// Bounds the names that wait for a silent resolver.
+const MOST_LOOKUPS: usize = 8;
+
+#[derive(Default)]
+pub struct Rounds {
+    next: Time,
+    /// How many have been made, and the last node of the directory that was called.
+    count: usize,
+    last_called: Option<NodeId>,
+    /// How many nodes were reached when the last round was due.
+    reached: Option<usize>,
+    lookups: BTreeMap<PublicKey, Lookup>,
+    next_look: Time,
+}
+
+impl Rounds {
+    /// The calls that are due. `routed` are the other nodes that this one reaches.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        config: &Config,
+        routed: &BTreeSet<NodeId>,
+    ) -> Vec<(PublicKey, SocketAddrV6)> {
+        let mut calls = Vec::new();
+        if now >= self.next {
+            self.next = now + ROUND;
+            for (key, endpoint) in self.callees(config, routed) {
+                if let Some(address) = endpoint.literal() {
+                    calls.push((key, mapped(address)));
+                } else if self.lookups.len() < MOST_LOOKUPS && !self.lookups.contains_key(&key) {
+                    self.lookups.extend(Lookup::start(endpoint, true).map(|it| (key, it)));
+                }
+            }
+        }
+        self.next_look = now + LOOK_FOR_ADDRESSES_EVERY;
+        self.lookups.retain(|&key, lookup| {
+            let Some(answer) = lookup.take_answer() else { return true };
+            // A name's IPv4 and IPv6 addresses are tried together, as either may not work from here.
+            let (v4, v6): (Vec<_>, _) =
+                answer.into_iter().flatten().partition(|it| it.ip().to_ipv4_mapped().is_some());
+            calls.extend(
+                [v4, v6].iter().filter_map(|all| Some((key, *all.get(self.count.checked_rem(all.len())?)?))),
+            );
+            false
+        });
+        calls
+    }
+
+    fn callees<'a>(
+        &mut self,
+        config: &'a Config,
+        routed: &BTreeSet<NodeId>,
+    ) -> Vec<(PublicKey, &'a Endpoint)> {
+        let is_stuck = self.reached.replace(routed.len()).is_some_and(|before| routed.len() <= before);
+        let is_listed = |it: &&Directory| it.places.contains_key(&config.id);
+        let directory = config.directory();
+        if directory.filter(is_listed).is_some_and(|it| !is_stuck || 2 * (routed.len() + 1) > it.places.len())
+        {
+            return Vec::new();
+        }
+        self.count += 1;
+        let seeds = config.seeds.as_deref().unwrap_or_default();
+        let seed = self.count.checked_rem(seeds.len()).map(|nth| (seeds[nth].key, &seeds[nth].endpoint));
+        let other = directory.and_then(|Directory { places, .. }| {
+            let last = self.last_called.unwrap_or(config.id);
+            let in_turn = places.range((Excluded(last), Unbounded)).chain(places.range(..=last));
+            let mut apart = in_turn.filter(|(id, _)| **id != config.id && !routed.contains(id));
+            let (&id, place) = apart.find(|(_, it)| it.door.endpoint.is_some())?;
+            self.last_called = Some(id);
+            Some(place.keys.iter().filter_map(|&key| Some((key, place.door.endpoint.as_ref()?))))
+        });
+        seed.into_iter().chain(other.into_iter().flatten()).collect()
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.lookups.is_empty() { self.next } else { self.next.min(self.next_look) }
+    }
+}

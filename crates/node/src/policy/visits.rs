@@ -1,0 +1,243 @@
+//! Carries the policy between nodes that have no tunnel in common, as their directories differ or one has none.
+//!
+//! A node that may be left out calls others for a visit. The two say which policy they hold, and the one that is behind
+//! fetches the other's. A policy is signed, so it is taken from anyone. It is given only to the keys in its directory.
+//! The router knows nothing of a visit, so none brings a route, or lets a node in.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use neap_config::Config;
+use neap_config::keys::PublicKey;
+use neap_core::wire::{PolicyFrame, PolicySummary};
+use neap_core::{LinkId, NodeId, Span, Time};
+use neap_packet::RateLimit;
+use neap_packet::path::{LISTENING, Path};
+use neap_tunnel::{HandshakeGuard, Visit, VisitMessage};
+
+use super::fetch::{Fetch, STALLED_AFTER};
+use super::rounds::{ROUND, Rounds};
+use super::sending::Sending;
+use super::summary::{is_worth_fetching, piece, summary};
+
+const MOST_VISITS: usize = 64;
+/// For each of the two: nodes that the file or the directory lists, and strangers.
+const MOST_FETCHES: usize = 2;
+
+struct Open {
+    visit: Visit,
+    /// When it began, or the other node was last heard.
+    heard: Time,
+    /// The other node is a seed, or in the directory.
+    is_known: bool,
+    /// The other node's policy, while that is newer and no fetch of it has begun.
+    offer: Option<PolicySummary>,
+    fetch: Option<Fetch>,
+}
+
+pub struct Visits {
+    open: BTreeMap<u8, Open>,
+    last_number: u8,
+    rounds: Rounds,
+    sending: Sending,
+    /// These bound what others can make the node do: call them, and check what they send. Strangers' fetches are first.
+    calls_back: RateLimit,
+    fetches: [RateLimit; 2],
+    newest_told: Option<u64>,
+    outbox: Vec<(Vec<u8>, Path)>,
+}
+
+fn is_listed(config: &Config, key: &PublicKey) -> bool {
+    config.directory().is_some_and(|it| it.node_with_key(key).is_some())
+}
+
+fn is_revoked(config: &Config, key: &PublicKey) -> bool {
+    config.policy.as_ref().is_some_and(|it| it.revoked_keys.contains(key))
+}
+
+impl Open {
+    fn send(&mut self, outbox: &mut Vec<(Vec<u8>, Path)>, frame: PolicyFrame<'_>) {
+        outbox.extend(self.visit.seal(&frame.encode()).map(|it| (it, self.visit.path)));
+    }
+}
+
+impl Default for Visits {
+    fn default() -> Self {
+        Self {
+            open: BTreeMap::new(),
+            last_number: 0,
+            rounds: Rounds::default(),
+            sending: Sending::default(),
+            calls_back: RateLimit::new(10, Span::millis(100)),
+            fetches: [const { RateLimit::new(4, ROUND) }; 2],
+            newest_told: None,
+            outbox: Vec::new(),
+        }
+    }
+}
+
+impl Visits {
+    /// Takes a message from the network.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        guard: &mut HandshakeGuard,
+        config: &Config,
+        message: &VisitMessage,
+    ) {
+        let Some(own) = summary(config) else { return };
+        let Some(number) = message.number() else {
+            let number = self.free_number();
+            return Visit::answer(guard, now, number, message)
+                .into_iter()
+                .for_each(|it| self.begin(now, config, it));
+        };
+        let Some(open) = self.open.get_mut(&number) else { return };
+        let Some(datagram) = open.visit.open(message) else { return };
+        open.heard = now;
+        // A node that would not be given the policy is told only its version, so that it does not ask in vain.
+        let told = if is_listed(config, &open.visit.key) {
+            own
+        } else {
+            PolicySummary { version: own.version, ..PolicySummary::default() }
+        };
+        match PolicyFrame::decode(&datagram) {
+            None if datagram.is_empty() => open.send(&mut self.outbox, PolicyFrame::Have(told)),
+            Some(PolicyFrame::Have(offer)) => {
+                open.offer = Some(offer);
+                open.send(&mut self.outbox, PolicyFrame::Heard { digest: offer.digest, own: told });
+            }
+            Some(PolicyFrame::Heard { own: offer, .. }) => open.offer = Some(offer),
+            Some(PolicyFrame::Want { digest, first, pieces }) if digest == told.digest && told.size > 0 => {
+                self.sending.want(LinkId(number.into()), first, pieces);
+            }
+            Some(PolicyFrame::Piece { digest, index, bytes }) => {
+                if let Some(fetch) = open.fetch.as_mut().filter(|it| it.offer.digest == digest) {
+                    fetch.take_piece(now, index, bytes);
+                }
+            }
+            _ => {}
+        }
+        self.newest_told = self.newest_told.max(open.offer.map(|it| it.version));
+    }
+
+    /// The highest version that another node has said, at a visit, that it holds.
+    pub fn newest_told(&self) -> Option<u64> {
+        self.newest_told
+    }
+
+    /// Visits a node that has called for a tunnel which this one does not have. One of the two may have an outdated
+    /// directory, or none.
+    pub fn call_back(
+        &mut self,
+        now: Time,
+        guard: &HandshakeGuard,
+        config: &Config,
+        key: PublicKey,
+        path: Path,
+    ) {
+        if config.may_have_directory()
+            && !is_revoked(config, &key)
+            && !self.is_visiting(now, key)
+            && self.calls_back.allow(now)
+        {
+            self.call(now, guard, config, key, path);
+        }
+    }
+
+    fn is_visiting(&self, now: Time, key: PublicKey) -> bool {
+        self.open.values().any(|it| it.visit.key == key && now - it.heard < ROUND / 2)
+    }
+
+    fn call(&mut self, now: Time, guard: &HandshakeGuard, config: &Config, key: PublicKey, path: Path) {
+        let call = Visit::call(guard, self.free_number(), key, path);
+        self.begin(now, config, call);
+    }
+
+    /// The numbers go round, so that a late message seldom meets a new visit.
+    fn free_number(&mut self) -> u8 {
+        loop {
+            self.last_number = self.last_number.wrapping_add(1);
+            if !self.open.contains_key(&self.last_number) {
+                return self.last_number;
+            }
+        }
+    }
+
+    /// Takes up a visit that has the last [free number](Self::free_number), and sends its handshake message.
+    fn begin(&mut self, now: Time, config: &Config, (visit, message): (Visit, Vec<u8>)) {
+        if self.open.len() == MOST_VISITS {
+            let spare = self.open.iter().filter(|(_, it)| !it.is_known || now - it.heard >= ROUND);
+            let Some((&number, _)) = spare.min_by_key(|(_, it)| it.heard) else { return };
+            self.open.remove(&number);
+        }
+        let is_known =
+            is_listed(config, &visit.key) || config.seeds.iter().flatten().any(|it| it.key == visit.key);
+        let is_known = is_known && !is_revoked(config, &visit.key);
+        self.outbox.push((message, visit.path));
+        self.open.insert(self.last_number, Open { visit, heard: now, is_known, offer: None, fetch: None });
+    }
+
+    /// The node holds another policy, so what others have asked for is void.
+    pub fn policy_changed(&mut self) {
+        self.sending.clear();
+    }
+
+    /// `routed` are the other nodes that this one reaches.
+    pub fn advance(&mut self, now: Time, guard: &HandshakeGuard, config: &Config, routed: &BTreeSet<NodeId>) {
+        let Some(own) = summary(config) else { return };
+        self.open.retain(|_, it| now - it.heard < STALLED_AFTER);
+        let mut calls = self.rounds.poll(now, config, routed);
+        calls.retain(|&(key, _)| !self.is_visiting(now, key));
+        for (key, address) in calls {
+            self.call(now, guard, config, key, Path::to(address, LISTENING));
+        }
+        self.review_fetches(now, own);
+        for open in self.open.values_mut() {
+            if let Some(request) = open.fetch.as_mut().and_then(|it| it.poll(now)) {
+                open.send(&mut self.outbox, request);
+            }
+        }
+        while let Some((number, index)) = self.sending.poll(now, |_| Span::ZERO) {
+            let open = self.open.get_mut(&(number.0 as u8)).filter(|it| is_listed(config, &it.visit.key));
+            if let Some((open, piece)) = open.zip(piece(config, index)) {
+                open.send(&mut self.outbox, piece);
+            }
+        }
+    }
+
+    /// Ends the fetches that lead nowhere, and begins those that are worth it.
+    fn review_fetches(&mut self, now: Time, own: PolicySummary) {
+        for open in self.open.values_mut() {
+            open.offer.take_if(|it| !is_worth_fetching(*it, own));
+            open.fetch.take_if(|it| it.offer.version <= own.version || it.has_stalled(now));
+        }
+        let offers = self.open.iter().filter_map(|(&number, it)| Some((number, it.offer?, it.is_known)));
+        for (number, offer, is_known) in Vec::from_iter(offers) {
+            // A stranger's word must not hold up a fetch from a node that is known.
+            let rivals =
+                self.open.values().filter(|it| it.is_known == is_known).filter_map(|it| it.fetch.as_ref());
+            let is_coming = rivals.clone().any(|it| it.offer == offer && !it.is_slow(now));
+            if !is_coming && rivals.count() < MOST_FETCHES && self.fetches[usize::from(is_known)].allow(now) {
+                self.open
+                    .entry(number)
+                    .and_modify(|it| (it.offer, it.fetch) = (None, Some(Fetch::new(now, offer))));
+            }
+        }
+    }
+
+    /// A policy that has arrived whole, still packed and unchecked.
+    pub fn take_fetched(&mut self) -> Option<(PolicySummary, Vec<u8>)> {
+        let fetch = self.open.values_mut().find_map(|it| it.fetch.take_if(|it| it.is_whole()))?;
+        Some((fetch.offer, fetch.into_bytes()))
+    }
+
+    /// The messages to send, each with its path.
+    pub fn take_outbox(&mut self) -> Vec<(Vec<u8>, Path)> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    pub fn deadline(&self) -> Time {
+        let fetches = self.open.values().filter_map(|it| it.fetch.as_ref()).map(Fetch::deadline);
+        fetches.fold(self.rounds.deadline().min(self.sending.deadline()), Time::min)
+    }
+}
