@@ -6,6 +6,7 @@
 
 use std::net::Ipv6Addr;
 
+use neap_header::{EMPTY_SLOT, Fixed, WORD};
 use neap_scenario::Nanos;
 use serde::{Deserialize, Serialize};
 
@@ -111,9 +112,18 @@ impl Marker {
         Self::read(packet.get(..trail.0 + MARKER_BYTES - Trail::IN_MARKER)?)
     }
 
-    /// Notes whether the daemon's datagram around the probe has waypoints, which its first byte counts.
+    /// Notes whether the daemon's datagram around the probe has waypoints. In the layout of version 0.4.1 its first byte
+    /// counts them, and today's also counts slots that are empty.
     fn carried_in(self, datagram: &[u8]) -> Self {
-        Self { detour: self.detour || matches!(datagram, [0x81..0xc0, ..]), ..self }
+        let has_waypoints = match datagram.first_chunk().copied().and_then(Fixed::read) {
+            Some(it) => {
+                it.slots_ahead() > 0
+                    && datagram.get(it.slot_offset()..it.slot_offset() + WORD)
+                        != Some(&EMPTY_SLOT.to_be_bytes())
+            }
+            None => matches!(datagram, [0x81..0xc0, ..]),
+        };
+        Self { detour: self.detour || has_waypoints, ..self }
     }
 
     /// Writes the marker over the end of `bytes`.
@@ -308,6 +318,15 @@ mod tests {
         packet[6] = protocol;
         packet[8..10].copy_from_slice(&[0xfe, 0x80]);
         [packet, payload].concat()
+    }
+
+    #[test]
+    fn only_a_waypoint_shows_a_detour_and_no_empty_slot_or_tenant_does() {
+        let is_detour = |flags: u8, word: u8| {
+            let header = [0x81, 0x61, 0, 0, 0, flags, 0, 2, 1, 0, 0, word, word];
+            classify(&wrap(UDP, &[&header, &probe()])) == Kind::Probe(Marker { detour: true, ..MARKER })
+        };
+        assert_eq!([is_detour(0, 0), is_detour(0, 0xff), is_detour(0x20, 1)], [true, false, false]);
     }
 
     #[test]
