@@ -29,6 +29,8 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 | partly fixed | [302](invisible-load.md), [305](a-large-hub.md), [397](sealing-exits.md), [402, 404 and 406](dark-tunnels.md), [507](a-starved-hub.md), [703](data-behind-a-goodbye.md) |
 
 [The leads on answers and tunnels](leads-of-answers-and-tunnels.md) says what became of those.
+- [Owning the seal (bugs 1149, 1156 and 1157)](owning-the-seal.md)
+- [Bypassing an exit is explicit](explicit-bypass.md)
 - [Bug 640: leaks when another program flushes what Neap wrote](both-defences-down.md)
 - [Bug 655: a gateway's ICMP errors came from another tenant](bug-655-a-gateways-own-errors.md)
 - [Bugs 658, 659, 765 and 766: four wrong answers of `neap sla`](bug-658-659-765-766-sla-too-low.md)

@@ -70,8 +70,17 @@ fn nanoseconds(to: &str, mark: u32) -> f64 {
     (neap_sys::thread_time() - began).as_secs() * 1e9 / f64::from(SENDS)
 }
 
+/// No other program can turn the table off, so the same host is made twice, and one of the two loses it.
 fn measure(prefixes: u32) {
-    seal(prefixes);
+    let hosts = [(); 2].map(|()| neap_sandbox::Namespace::new().unwrap());
+    for host in &hosts {
+        let sealed = host.within(|| {
+            seal(prefixes);
+            Ok(())
+        });
+        sealed.unwrap();
+    }
+    hosts[0].within(|| Ok(neap_host::Deed::borrow()?.unwrap().give_up()?)).unwrap();
     println!(
         "{prefixes} prefixes of each version: ns without the seal, and the least, median and most that it adds"
     );
@@ -79,10 +88,9 @@ fn measure(prefixes: u32) {
         for (version, to) in ["IPv4", "IPv6"].into_iter().zip(destinations) {
             let (mut bare, mut added) = ([0.0; ROUNDS], [0.0; ROUNDS]);
             for round in 0..ROUNDS {
-                sh("nft 'add table inet neap_daemon { flags dormant; }'");
-                bare[round] = nanoseconds(to, mark);
-                sh("nft add table inet neap_daemon");
-                added[round] = nanoseconds(to, mark) - bare[round];
+                let [without, with] =
+                    hosts.each_ref().map(|it| it.within(|| Ok(nanoseconds(to, mark))).unwrap());
+                (bare[round], added[round]) = (without, with - without);
             }
             [&mut bare, &mut added].into_iter().for_each(|it| it.sort_by(f64::total_cmp));
             let [least, median, most] = [0, ROUNDS / 2, ROUNDS - 1].map(|it| added[it]);
@@ -95,11 +103,5 @@ fn main() {
     if let Side::Outside(code) = neap_sandbox::enter().unwrap() {
         std::process::exit(code.into());
     }
-    for prefixes in [900, 20_000] {
-        let measured = neap_sandbox::Namespace::new().unwrap().within(|| {
-            measure(prefixes);
-            Ok(())
-        });
-        measured.unwrap();
-    }
+    [900, 20_000].into_iter().for_each(measure);
 }

@@ -41,7 +41,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// take this name first. The keeper then adds a number to it that nobody can foresee.
 const NAME: &str = "neap/keeper";
 /// The pause before a keeper is replaced. It doubles while keepers exit by themselves, as they do if they cannot run.
-const RESTART_AFTER: Duration = Duration::from_millis(200);
+pub const RESTART_AFTER: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// Ample for emptying the device's queue, though programs go on filling it.
 const DISCARD_FOR: Span = Span::millis(20);
@@ -147,7 +147,7 @@ fn start(device: BorrowedFd<'_>, notes: &Notes) -> io::Result<(UnixStream, Child
 
 /// Keeps the keeper from holding file systems busy, as it would in a mount namespace that was made for the daemon.
 /// Each step is safe only after the one before. Without CAP_SYS_ADMIN the first fails.
-fn leave_file_systems() -> nix::Result<()> {
+pub fn leave_file_systems() -> nix::Result<()> {
     chdir("/")?;
     unshare(CloneFlags::CLONE_NEWNS)?;
     mount(None::<&str>, "/", None::<&str>, MsFlags::MS_REC | MsFlags::MS_PRIVATE, None::<&str>)?;

@@ -8,11 +8,13 @@
 
 mod change_log;
 mod control;
+mod holder;
 mod inbox;
 mod keeper;
 mod kernel;
 mod key_workers;
 mod log;
+mod manager;
 mod policy_file;
 mod reading_lag;
 mod recall;
@@ -22,6 +24,7 @@ mod state;
 mod stop;
 mod waiting;
 
+pub use holder::{hold, lift};
 pub use keeper::keep;
 pub use kernel::{guard, refit_guards};
 pub use run::run;

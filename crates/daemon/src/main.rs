@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use neap_cli::check::exit_status;
-use neap_cli::io::{File, complain, print};
+use neap_cli::io::{File, complain, print, warn};
 use tracing::Level;
 
 #[derive(Parser)]
@@ -14,7 +14,15 @@ enum Command {
     /// Run the daemon in the foreground
     Run(File),
     /// Refuse the overlay's traffic from a boot until the daemon runs
-    Guard(File),
+    Guard {
+        #[command(flatten)]
+        file: File,
+        /// Only hold the seal, in the foreground, until `neap lift`. Without this, a holder is left in the background
+        #[arg(long, conflicts_with = "config")]
+        hold: bool,
+    },
+    /// Remove the seal, and all of Neap's routes, rules and devices. Overlay traffic then takes the default route
+    Lift,
     #[command(flatten)]
     Operator(neap_cli::Command),
     /// Print completions for a shell
@@ -30,7 +38,16 @@ enum Command {
 fn execute(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run(file) => neap::run(&file.config).inspect_err(|_| _ = neap::refit_guards(&file.config)),
-        Command::Guard(file) => neap::guard(&file.config),
+        Command::Guard { hold: true, .. } => neap::hold(),
+        Command::Guard { file, .. } => neap::guard(&file.config),
+        Command::Lift => neap::lift(),
+        Command::Operator(neap_cli::Command::Check(file)) => {
+            // The check itself reports a file that cannot be loaded.
+            let advice =
+                neap_config::Config::load(&file.config).into_iter().flat_map(|it| neap_host::advice(&it));
+            advice.flatten().for_each(warn);
+            neap_cli::execute(neap_cli::Command::Check(file))
+        }
         Command::Operator(command) => neap_cli::execute(command),
         Command::Completions { shell } => {
             let mut script = Vec::new();

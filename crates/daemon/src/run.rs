@@ -49,6 +49,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     })?;
     let change_log = config.change_log.as_deref().map_or(Ok(None), |path| change_log(path, &config))?;
     let notes = Arc::new(keeper::Notes::new().context("cannot make a file in memory; allow memfd_create")?);
+    crate::holder::maintain()?;
     let (kept, inheritance) = keeper::take_over().unzip();
     kernel::rename_former_device(&config.device)?;
     let mut kept = kept.map(Device::from);

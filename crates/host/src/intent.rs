@@ -69,7 +69,7 @@ pub struct Inheritance {
 /// Why the host is to be guarded without a daemon.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Occasion {
-    /// It has just booted, or its firewall has been flushed.
+    /// It has just booted, or the operator has asked for it.
     Boot,
     /// A daemon cannot start. If there are guards from the boot, they are fitted to the addresses that the host has got
     /// since. Otherwise an exit's guard would refuse the host's answers to SSH, and those of its published ports.

@@ -27,21 +27,6 @@ const DEVICE_QUEUE: u32 = 2048;
 /// A device or an address that takes longer than this to come into use has been changed by someone else.
 const IN_USE_WITHIN: Span = Span::secs(5);
 
-const MARKING_TUNNELS: [&str; 12] = [
-    "vxlan",
-    "geneve",
-    "gre",
-    "gretap",
-    "ip6gre",
-    "ip6gretap",
-    "ipip",
-    "sit",
-    "ip6tnl",
-    "vti",
-    "vti6",
-    "xfrm",
-];
-
 /// What the daemon needs to know of an interface.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Interface {
@@ -66,10 +51,6 @@ struct Entry {
     is_vrf: bool,
     /// It does more with a frame than pass it on, as a tunnel does.
     is_opaque: bool,
-    /// Its frames leave by another interface as they are, and so meet that one's `tc` filters.
-    is_stacked: bool,
-    /// It is a tunnel that routes its outer packets by the mark of the inner ones.
-    passes_mark_on: bool,
     remote: Option<Remote>,
     /// The bridge, bond or VRF that it is a port of.
     controller: Option<u32>,
@@ -130,14 +111,14 @@ impl Interfaces {
         netlink.change_all(self.former_devices(device).map(deletion)).map(drop)
     }
 
-    pub fn is_running(&self, index: u32) -> bool {
-        self.all.get(&index).is_some_and(|entry| entry.running)
-    }
-
     /// The tunnels among the interfaces with these names, each with its index.
     pub fn remotes(&self, names: BTreeSet<&String>) -> impl Iterator<Item = (u32, Remote)> {
         let named = self.all.iter().filter(move |(_, entry)| names.contains(&entry.name));
         named.filter_map(|(&index, entry)| Some((index, entry.remote?)))
+    }
+
+    pub fn is_running(&self, index: u32) -> bool {
+        self.all.get(&index).is_some_and(|entry| entry.running)
     }
 
     pub fn mac(&self, index: u32) -> Option<[u8; 6]> {
@@ -158,14 +139,6 @@ impl Interfaces {
     pub fn can_use(&self, index: u32, address: IpAddr) -> bool {
         let has = |entry: &Entry| entry.addresses.iter().any(|(&(own, _), &usable)| own == address && usable);
         self.all.get(&index).is_some_and(|entry| entry.running && has(entry))
-    }
-
-    pub fn is_stacked(&self, index: u32) -> bool {
-        self.all.get(&index).is_some_and(|entry| entry.is_stacked)
-    }
-
-    pub fn passes_mark_on(&self, index: u32) -> bool {
-        self.all.get(&index).is_some_and(|entry| entry.passes_mark_on)
     }
 
     pub fn is_lan(&self, index: u32) -> bool {
@@ -257,10 +230,6 @@ impl Interfaces {
                         LinkAttribute::Controller(controller) => entry.controller = Some(controller),
                         LinkAttribute::Other(info) if info.kind() == libc::IFLA_LINKINFO => {
                             entry.remote = Remote::of(info.value());
-                            entry.is_stacked = ["macvlan", "macvtap", "ipvlan", "ipvtap"]
-                                .iter()
-                                .any(|it| is_kind(&info, it));
-                            entry.passes_mark_on = MARKING_TUNNELS.iter().any(|it| is_kind(&info, it));
                             entry.is_vrf = is_kind(&info, "vrf");
                             entry.is_opaque =
                                 !["veth", "macvlan", "vlan", "bridge"].iter().any(|it| is_kind(&info, it));

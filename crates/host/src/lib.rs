@@ -7,10 +7,11 @@
 //! | layer | modules |
 //! |---|---|
 //! | the order of writes | `reconciler` |
-//! | what the kernel is given | `routes`, `fence`, `backing`, `seal`, `screen`, `hairpin`, `steering`, `rules`, `exit`, `bypass`, `outer`, `device`, `neighbours` |
-//! | what the host has of its own | `interfaces`, `remotes`, `mirror`, `on_link`, `subnets`, `ways`, `surroundings`, `overlaps` |
+//! | what the kernel is given | `routes`, `fence`, `backing`, `seal`, `hairpin`, `steering`, `rules`, `exit`, `bypass`, `outer`, `device`, `neighbours`, `leftovers` |
+//! | what the host has of its own | `interfaces`, `remotes`, `mirror`, `on_link`, `subnets`, `ways`, `surroundings`, `overlaps`, `advice` |
 //! | talking to the kernel | `netlink`, `route_message`, `nftables`, `settings`, `lookup`, `egress` |
 
+mod advice;
 mod backing;
 mod backoff;
 mod bypass;
@@ -22,6 +23,7 @@ mod fence;
 mod hairpin;
 mod intent;
 mod interfaces;
+mod leftovers;
 mod lookup;
 mod memory;
 mod mirror;
@@ -38,7 +40,6 @@ mod remotes;
 mod route_message;
 mod routes;
 mod rules;
-mod screen;
 mod seal;
 mod settings;
 mod steering;
@@ -47,11 +48,14 @@ mod surroundings;
 mod tables;
 mod ways;
 
+pub use advice::advice;
 pub use egress::{Egress, Egresses};
 pub use intent::{Facts, Faults, Host, Inheritance, Intent, Occasion, Peers, Shared, Tun};
 pub use interfaces::{Interface, rename_former_device};
+pub use leftovers::lift;
 pub use lookup::diversion;
 pub use memory::Memory;
 pub use netlink::Netlink;
+pub use nftables::Deed;
 pub use reconciler::Reconciler;
 pub use redirects::redirects;

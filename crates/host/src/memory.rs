@@ -17,10 +17,6 @@ pub struct Memory {
     pub covered: BTreeMap<IpNet, u8>,
     /// The host's LANs, which the guards of a boot must not hide.
     pub lans: BTreeSet<IpNet>,
-    /// The tables whose default routes may share a next-hop object.
-    pub sharing_tables: BTreeSet<u32>,
-    /// The uplinks that had a screen.
-    pub screened: BTreeMap<String, Screened>,
     /// The networks that the host has had a route to.
     pub once_routed: Vec<IpNet>,
     /// The marks with which the packets of an exit's clients have found a way out, each with whether that was for IPv4.
@@ -33,8 +29,6 @@ pub struct Memory {
     pub in_use: BTreeSet<IpNet>,
     /// The priority of the first such rule, for IPv4 and for IPv6.
     pub rule_priorities: [Option<u32>; 2],
-    /// The destinations of the sockets that may have connected while an exit's rules were gone.
-    pub doubted: BTreeSet<IpAddr>,
     /// The prefixes inside this node's own networks that the machines there reach by way of this host.
     pub returning: BTreeSet<IpNet>,
     /// The best way that the host has had to each network in `announce`.
@@ -102,13 +96,4 @@ pub enum Way {
     /// By the gateway of the widest route around it, or only to single addresses in it.
     Upstream,
     Direct,
-}
-
-/// What an uplink's screen needs to know of the host's addresses and routes.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Screened {
-    pub lans: BTreeSet<IpNet>,
-    pub sources: Vec<IpNet>,
-    pub past_exit: Vec<IpNet>,
 }

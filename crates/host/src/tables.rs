@@ -10,10 +10,6 @@ pub const FENCE: u32 = 6327;
 pub const EXIT: u32 = 6328;
 /// The single addresses that the host reaches by the overlay, in spite of a route of its own that has no carrier.
 pub const DIVERSIONS: u32 = 6329;
-/// The one route that the seal finds behind the gate of IPv4's rules.
-pub const PROBE: u32 = 632_899_996;
-/// The routes for the IPv6 datagrams that name an uplink of an exit's client.
-pub const DECOYS: u32 = 632_899_997;
 /// The host's own ways to the far ends of `interface` tunnels that lie in the overlay's networks.
 pub const OUTER: u32 = 632_899_998;
 /// The guards behind the host's own routes to networks that a peer is in.

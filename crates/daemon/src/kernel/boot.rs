@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tracing::Level;
 
 use super::inheritance::inheritance;
+use crate::holder::Holder;
 use crate::policy_file;
 use crate::state::Store;
 
@@ -77,7 +78,11 @@ fn last_in_force(file: &Path) -> Option<Config> {
 
 fn set_guards(config: Config, occasion: Occasion) -> anyhow::Result<()> {
     let inheritance = inheritance(&Store::of(&config).1, &config);
-    if let Some(why) = Reconciler::guard(config.into(), inheritance, occasion)?.unsealed {
+    let Some(faults) = Reconciler::guard(config.into(), inheritance, occasion).transpose() else {
+        return Ok(());
+    };
+    Holder::ensure().context("the host is not sealed: cannot start the seal's holder")?;
+    if let Some(why) = faults?.unsealed {
         anyhow::bail!(
             "the host is not sealed, so only routes guard the overlay's traffic: nftables failed: {why}"
         );

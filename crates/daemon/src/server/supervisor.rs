@@ -3,11 +3,9 @@
 //! The watchdog is fed only after a *roll call*: the control thread has answered a question, the kernel thread has
 //! been round its loop, and forwarding has read all that arrived before. So a hang of any gets the daemon restarted.
 
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
-use std::{env, io, process};
+use std::{env, process};
 
 use neap_api::control::{Answer, Request};
 use neap_core::Time;
@@ -15,6 +13,7 @@ use neap_plane::Plane;
 use neap_sys as sys;
 
 use super::daemon::Daemon;
+use crate::manager::notify;
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 
@@ -62,32 +61,8 @@ impl Supervisor {
     }
 }
 
-/// As in sd_notify(3). The crate of that name knows no abstract sockets, which managers in containers use.
-fn notify(socket: &str, message: &str) -> io::Result<()> {
-    let address = match socket.strip_prefix('@') {
-        Some(name) => SocketAddr::from_abstract_name(name),
-        None => SocketAddr::from_pathname(socket),
-    };
-    UnixDatagram::unbound()?.send_to_addr(message.as_bytes(), &address?).map(drop)
-}
-
 /// How long the manager waits for a sign of life, as in sd_watchdog_enabled(3).
 fn watchdog() -> Option<Duration> {
     let is_ours = env::var("WATCHDOG_PID").map_or(true, |pid| pid.parse() == Ok(process::id()));
     env::var("WATCHDOG_USEC").ok().filter(|_| is_ours)?.parse().ok().map(Duration::from_micros)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_abstract_socket_is_notified() {
-        let name = format!("neap-test-{}", process::id());
-        let manager = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&name).unwrap()).unwrap();
-        notify(&format!("@{name}"), "READY=1\n").unwrap();
-        let mut heard = [0; 8];
-        manager.recv(&mut heard).unwrap();
-        assert_eq!(&heard, b"READY=1\n");
-    }
 }

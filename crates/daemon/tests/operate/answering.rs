@@ -124,7 +124,7 @@ fn they_answer_from_a_boot() {
         world.run(1, &format!("sysctl -qw net.ipv4.conf.all.rp_filter=1; for v in -4 -6; do ip $v rule add {priority} lookup 78; done"));
         check_servers(&world, OUTSIDE, 100);
         assert_eq!(SERVERS.map(|it| world.connects(Type::DGRAM, None, it)), ["refused"; 2]);
-        world.run(1, "nft flush ruleset; tc qdisc delete dev to2 clsact");
+        world.unseal(1);
         assert_eq!(
             SERVERS.map(|it| world.connects(Type::DGRAM, None, it)),
             ["refused"; 2],
@@ -216,36 +216,22 @@ fn they_answer_on_a_port_that_the_kernel_might_choose() {
     check_servers(&world, OUTSIDE, 50061);
 }
 
-/// Whether an IPv6 server on such a port answers, once its uplink has been down while no daemon ran.
-fn answers_without_a_decoy(rules: &str) -> bool {
-    let _together = together();
-    let world = client("");
-    world.run(1, rules);
-    world.neap(1, "reload");
-    world.pause(1);
-    world.run(1, FLAP);
-    let answers = [(OUTSIDE[1], 53), (OUTSIDE[1], 50051), (ANY[1], 50052)].map(|(address, port)| {
-        let (server, caller) = (bind(&world, 1, address, port), bind(&world, 2, SERVERS[1], 0));
-        name_uplink(&SockRef::from(&server));
-        (0..5).any(|_| is_answered(&caller, (OUTSIDE[1], port), &server))
-    });
-    assert!(answers[0]);
-    assert_eq!(crate::naming::leaks(&world, &["0", "50053"]), 0);
-    answers == [true; 3]
-}
-
 #[test]
 fn an_ipv6_server_on_such_a_port_answers_by_an_uplink_that_has_been_down() {
-    assert!(answers_without_a_decoy("true"));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a decoy goes with its interface")]
-fn so_does_one_beside_a_rule_of_the_operators() {
-    assert!(
-        answers_without_a_decoy(crate::exit_seal::SOURCE_RULES),
-        "known issue: a decoy goes with its interface"
-    );
+    let _together = together();
+    for rules in ["true", crate::exit_seal::SOURCE_RULES] {
+        let world = client("");
+        world.run(1, rules);
+        world.neap(1, "reload");
+        world.pause(1);
+        world.run(1, FLAP);
+        for (address, port) in [(OUTSIDE[1], 53), (OUTSIDE[1], 50051), (ANY[1], 50052)] {
+            let (server, caller) = (bind(&world, 1, address, port), bind(&world, 2, SERVERS[1], 0));
+            name_uplink(&SockRef::from(&server));
+            assert!((0..5).any(|_| is_answered(&caller, (OUTSIDE[1], port), &server)), "{port}: {rules}");
+        }
+        assert_eq!(crate::naming::leaks(&world, &["0", "50053"]), 0);
+    }
 }
 
 /// Whether a wildcard server answers a new caller after so many others.
@@ -354,20 +340,6 @@ fn a_host_with_such_a_rule_answers_from_a_boot() {
 }
 
 #[test]
-#[ignore = "it depends on the version of nft"]
-#[should_panic(expected = "known issue: nft 1.0.6 cannot read its JSON for the update of a map")]
-fn a_clients_firewall_can_be_saved_as_json() {
-    let _together = together();
-    let (world, reload) = (client(""), "nft -j list ruleset | unshare -n nft -j -f /dev/stdin");
-    world.run(3, reload);
-    assert!(
-        world.attempt(1, reload).is_ok(),
-        "known issue: nft 1.0.6 cannot read its JSON for the update of a map"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: only nftables tells its answer from a call")]
 fn an_ipv6_server_that_names_only_the_uplink_answers_while_the_firewall_is_flushed() {
     let _together = together();
     let world = client("");
@@ -378,8 +350,5 @@ fn an_ipv6_server_that_names_only_the_uplink_answers_while_the_firewall_is_flush
     world.until("it answers", answers);
     world.pause(1);
     world.run(1, "nft flush ruleset");
-    assert!(
-        (0..3).any(|_| answers()) && can_rewrite(&world),
-        "known issue: only nftables tells its answer from a call"
-    );
+    assert!((0..3).any(|_| answers()));
 }

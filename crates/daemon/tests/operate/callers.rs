@@ -71,7 +71,7 @@ fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
     let (world, _servers) = publishing("");
     world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
     world.browses_by_the_exit();
-    for flush in [PUBLISH, PUBLISH, "nft flush table inet neap_daemon"] {
+    for flush in [PUBLISH, PUBLISH, "{ echo flush ruleset; nft list ruleset; } | nft -f -"] {
         world.run(1, flush);
         for address in ["30.0.1.9:80", "[2b00:1::9]:80"] {
             world.until(address, || answers(&world, address));
@@ -149,7 +149,7 @@ fn a_published_port_answers_after_a_boot_at_which_the_daemon_cannot_start() {
         "for v in -4 -6; do ip $v route flush proto 78 table all; ip $v rule flush protocol 78; done",
     );
     world.neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
-    world.run(1, "nft delete table inet neap_daemon; true");
+    world.unseal(1);
     world.configure(1, "typo = 1");
     for address in ["30.0.1.9:80", "[2b00:1::9]:80"] {
         // The service is started again every second.
@@ -194,8 +194,9 @@ fn a_connection_that_came_by_the_exit_before_the_answers_were_marked_is_still_an
     let (_echo, publish) = echoing(&world);
     let flows = [flow(&world, "20.0.0.2", "30.0.3.9"), flow(&world, "2a00::1", "2b00:3::9")];
     let call = |byte| flows.iter().for_each(|it| world.until("it is answered", || is_echoed(it, byte)));
-    // This flushes the daemon's table. If that is back before the calls, the test passes and shows less.
+    // If the daemon's table is back before the calls, the test passes and shows less.
     world.run(1, &publish);
+    world.unseal(1);
     call(1);
     until_marked(&world);
     world.firewall(1, "postrouting", "oifname to2 udp sport 80 counter");
@@ -212,6 +213,7 @@ fn a_caller_from_outside_of_an_announced_address_is_answered_if_it_began_before_
     // A strict filter would drop the first datagram, and leave no trace of it.
     world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
     world.pause(1);
+    world.unseal(1);
     world.run(1, &publish);
     let early = flow(&world, "20.0.0.2", "30.0.1.9");
     assert!(!is_echoed(&early, 1));
@@ -362,14 +364,14 @@ fn managed(lines: &str) -> (World, [Process; 2]) {
 }
 
 #[test]
-fn ssh_answers_from_outside_with_any_table_even_after_a_flush_while_no_daemon_runs() {
+fn ssh_answers_from_outside_with_any_table_even_without_a_seal_or_a_daemon() {
     let _together = together();
     for lines in ["", "table = 78"] {
         let (mut world, _servers) = managed(lines);
         until_answered(&world, &[SSH, SSH_ON_LO].concat());
         world.crash(1);
         world.way_once_dead(1, "fd00:9::3");
-        world.run(1, "nft flush ruleset");
+        world.unseal(1);
         until_answered(&world, &SSH);
         world.run(1, SSH_RULES);
         until_answered(&world, &SSH_ON_LO);
@@ -378,15 +380,14 @@ fn ssh_answers_from_outside_with_any_table_even_after_a_flush_while_no_daemon_ru
 }
 
 #[test]
-#[should_panic(expected = "known issue: no rule tells an answer from a call")]
-fn an_announced_address_answers_from_outside_without_nftables() {
+fn without_the_seal_an_announced_address_is_silent_to_the_outside_and_ssh_still_answers() {
     let _together = together();
     let (world, _servers) = managed("");
     until_answered(&world, &SSH_ON_LO);
     world.pause(1);
-    world.run(1, "nft flush ruleset");
+    world.unseal(1);
     until_answered(&world, &SSH);
-    assert!(answers_from_afar(&world, SSH_ON_LO[0]), "known issue: no rule tells an answer from a call");
+    assert!(!answers_from_afar(&world, SSH_ON_LO[0]), "no rule tells its answer from a call");
 }
 
 #[test]
@@ -394,19 +395,13 @@ fn a_client_that_cannot_write_its_nftables_table_uses_the_exit_and_answers_ssh()
     let _together = together();
     let (mut world, _servers) = managed("");
     world.crash(1);
-    world.run(1, "nft flush ruleset");
-    // The kernel lets nobody else change a table with this flag, for as long as its maker lives.
-    let _owner = world.spawn(
-        1,
-        "exec bash -c \"exec nft -i < <(echo 'add table inet neap_daemon { flags owner; }'; sleep 120)\"",
-    );
-    world.until("the table is taken", || world.run(1, "nft list ruleset").contains("owner"));
+    let _holder = world.deny_seal(1);
     world.start(1);
     world.browses_by_the_exit();
     until_answered(&world, &SSH);
     world.run(1, SSH_RULES);
     until_answered(&world, &SSH_ON_LO);
-    assert!(world.read(1, "log").contains("cannot write nftables table"));
+    assert!(world.read(1, "log").contains("cannot write the nftables table"));
 }
 
 #[test]
@@ -583,7 +578,7 @@ fn the_strict_filter_in_nftables_passes_what_the_host_only_bridges() {
 }
 
 #[test]
-fn the_strict_filter_in_nftables_passes_a_lan_that_a_rule_of_the_operators_sends_past_the_exit() {
+fn the_strict_filter_in_nftables_passes_a_lan_that_the_operator_sends_past_the_exit() {
     let _together = together();
     let (world, _servers) = publishing("");
     world.run(
@@ -591,6 +586,7 @@ fn the_strict_filter_in_nftables_passes_a_lan_that_a_rule_of_the_operators_sends
         &format!("{PUBLISH}; ip route add default via 30.0.1.2 table 9 && ip rule add iif lan lookup 9"),
     );
     world.run(1, "ip rule add fwmark 1 lookup 5");
+    world.run(1, "nft 'table ip m { chain p { type filter hook prerouting priority mangle; iifname lan meta mark set 79; }; }'");
     world.run(2, "ip route add 10.60.1.0/24 via 30.0.1.9");
     world.browses_by_the_exit();
     world.until("the filter is loose", || {

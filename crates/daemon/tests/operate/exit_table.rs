@@ -67,8 +67,8 @@ impl World {
         })
     }
 
-    /// `inside` is what becomes of the traffic that is the exit's.
-    fn check_table(&self, inside: &str) {
+    /// `inside` is what becomes of the traffic that is the exit's, and `from_outside` of a call from the uplink's address.
+    fn check_table(&self, inside: &str, from_outside: &str) {
         for (version, server) in SERVERS.into_iter().enumerate() {
             for kind in [Type::STREAM, Type::DGRAM] {
                 for bound in
@@ -77,8 +77,10 @@ impl World {
                     assert_eq!(self.connects(kind, bound, server), inside, "{kind:?} {bound:?} to {server}");
                 }
             }
-            assert_eq!(self.connects(Type::STREAM, Some((OUTSIDE[version], 22)), server), "default");
-            for (mark, way) in [(78, "default"), (0x100 | 78, "default"), (5, inside), (78 << 8, inside)] {
+            assert_eq!(self.connects(Type::STREAM, Some((OUTSIDE[version], 22)), server), from_outside);
+            for (mark, way) in
+                [(78, "default"), (79, "default"), (0x100 | 78, "default"), (5, inside), (78 << 8, inside)]
+            {
                 let to = SocketAddr::new(server.parse().unwrap(), 6328);
                 assert_eq!(self.sends(Type::DGRAM, 0, to, |it| it.set_mark(mark).unwrap()), way, "{mark:#x}");
             }
@@ -99,15 +101,15 @@ fn each_kind_of_traffic_goes_as_listed_with_the_exit_up_or_lost_and_with_the_dae
     let mut world = network("", "30.0.3.9");
     world.raise_lan(1);
     world.browses_by_the_exit();
-    world.check_table("overlay");
+    world.check_table("overlay", "refused");
     world.run(3, "ip route delete default && ip -6 route delete default");
     world.until_refused(1, &SERVERS);
-    world.check_table("refused");
+    world.check_table("refused", "refused");
     world.crash(1);
     world.way_once_dead(1, "fd00:9::3");
-    world.check_table("refused");
-    world.run(1, "nft flush ruleset");
-    world.check_table("refused");
+    world.check_table("refused", "refused");
+    world.unseal(1);
+    world.check_table("refused", "default");
 }
 
 #[test]
@@ -183,40 +185,6 @@ fn a_client_that_can_have_no_sink_leaks_nothing_and_keeps_its_ssh() {
     assert_eq!(world.run(2, "socat -u TCP:[2b00:1::9]:22,bind=[2a00::1],connect-timeout=20 -"), "welcome\n");
 }
 
-/// Release 0.3.0 left all this on a client with no IPv6 address in the overlay.
-#[test]
-fn an_upgrade_removes_the_last_releases_rules_labels_and_chains_and_nothing_leaks_meanwhile() {
-    let _together = together();
-    let mut world = network("", "30.0.3.9");
-    world.browses_by_the_exit();
-    let state = |world: &World| {
-        world.run(1, "ip rule; ip -6 rule; ip addrlabel; ip -brief address show dev lo; nft list ruleset | grep chain | sort")
-    };
-    let clean = state(&world);
-    world.crash(1);
-    world.run(
-        1,
-        "set -e; ip link delete neap-sink; ip address add 2001:10::78/128 dev lo noprefixroute
-        for v in -4 -6; do ip $v rule flush protocol 78; done
-        rule() { ip $1 rule add priority 32765 protocol 78 $2; }
-        rule -4 'lookup main suppress_prefixlength 1'; rule -6 'lookup main suppress_prefixlength 3'
-        rule -4 'from 30.0.1.9 lookup main'; rule -6 'from 2b00:1::9 ipproto tcp sport 1-65534 lookup main'
-        for it in dport sport; do rule -6 \"fwmark 0/0xffffffff $it 1-65534 lookup 6328\"; done
-        rule -6 'from 2b00:1::9 iif lo fwmark 0/0xffffffff lookup main'
-        for v in -4 -6; do rule $v 'not fwmark 78 lookup 6328'; done
-        for it in lo to2 neap0; do for label in '::/0 label 6327' 'fd00::/8 label 6328'; do
-            ip addrlabel add dev $it prefix $label; done; done
-        for it in fd00::/8 2001:10::78/128; do ip addrlabel add prefix $it label 1; done
-        nft 'flush ruleset; table inet neap_daemon { chain marking { meta mark set 78; }; }'",
-    );
-    let _calls = SERVERS.map(|it| {
-        world.spawn(1, &format!("exec bash -c 'while :; do ping -c1 -W0.01 {it}; : >/dev/udp/{it}/9; done'"))
-    });
-    world.start(1);
-    world.until("only this release's remain", || state(&world) == clean);
-    world.browses_by_the_exit();
-}
-
 /// Gives node 1 a rule for each of its provider's addresses, and sees that only the overlay's prefixes pass those by.
 fn check_source_rules(mut world: World) {
     world.add_uplink(1);
@@ -236,7 +204,7 @@ fn check_source_rules(mut world: World) {
     assert_eq!(chosen(&world), before);
     assert!(world.run(1, "ip route get 2a00::1 from 2001:db8::1").contains("table 101"));
     world.crash(1);
-    world.run(1, "nft flush ruleset");
+    world.unseal(1);
     for address in ["2001:db8:7::7", "fd77:7::7"] {
         assert_eq!(world.way_once_dead(1, address), "refused");
         assert_eq!(world.connects(Type::DGRAM, None, address), "refused");
@@ -271,7 +239,8 @@ fn nor_does_it_pass_the_guard_of_an_own_addresss_network() {
     );
     world.neap(1, "reload");
     world.crash(1);
-    world.run(1, "nft flush ruleset; ip link delete neap0");
+    world.unseal(1);
+    world.run(1, "ip link delete neap0");
     assert_eq!(world.connects(Type::DGRAM, None, "fd66::77"), "refused");
 }
 
@@ -352,8 +321,10 @@ fn a_client_without_an_ipv6_address_lets_no_mark_port_or_protocol_out_from_its_u
     world.until_refused(1, &SERVERS[1..]);
     let to = |port| SocketAddr::new(SERVERS[1].parse().unwrap(), port);
     world.pause(1);
-    for flush in ["true", "nft flush ruleset"] {
-        world.run(1, flush);
+    for (is_sealed, from_outside) in [(true, "refused"), (false, "default")] {
+        if !is_sealed {
+            world.unseal(1);
+        }
         assert_eq!(world.sends(Type::RAW, libc::IPPROTO_GRE, to(0), |_| {}), "refused");
         assert_eq!(world.sends(Type::DGRAM, 0, to(9), |it| it.set_mark(5).unwrap()), "refused");
         for kind in [Type::DGRAM, Type::STREAM] {
@@ -361,7 +332,7 @@ fn a_client_without_an_ipv6_address_lets_no_mark_port_or_protocol_out_from_its_u
             assert_eq!(world.connects(kind, None, SERVERS[1]), "refused");
             assert_eq!(world.connects(kind, Some(("::", 0)), SERVERS[1]), "refused");
         }
-        assert_eq!(world.connects(Type::STREAM, Some((OUTSIDE[1], 22)), SERVERS[1]), "default");
+        assert_eq!(world.connects(Type::STREAM, Some((OUTSIDE[1], 22)), SERVERS[1]), from_outside);
     }
 }
 
@@ -432,7 +403,7 @@ fn an_announced_address_on_lo_calls_by_the_exit_from_any_port() {
     }
     world.crash(1);
     world.way_once_dead(1, "fd00:9::3");
-    world.run(1, "nft flush ruleset");
+    world.unseal(1);
     check(&world, "refused");
     assert_eq!(world.counted(2), [0, 0, 0]);
 }
@@ -456,7 +427,7 @@ fn so_does_a_program_that_calls_from_the_port_that_it_listens_on() {
             );
         }
         world.pause(1);
-        world.run(1, "nft flush ruleset");
+        world.unseal(1);
         for call in ["20.0.0.1:80,bind=10.53.0.53", "[2a00::1]:80,bind=[fd53::53]"] {
             let call = call.replace(":80", ":81");
             world

@@ -196,8 +196,7 @@ fn the_main_table_stays_first_while_the_rules_are_rewritten() {
         !world.read(1, "rules").is_empty()
     });
     let mut rules: Vec<_> = list().lines().map(|it| it.trim().to_owned()).collect();
-    // The gate stays where it is.
-    let before = rules.iter().filter(|it| !it.contains("goto 2140000000")).count();
+    let before = rules.len();
     world.run(1, "ip address add 10.54.0.1 dev lo");
     world.until("they are rewritten", || world.read(1, "rules").matches("Deleted 32765").count() >= before);
     for notice in world.read(1, "rules").lines().map(str::trim).filter(|it| it.contains("32765:")) {
@@ -505,7 +504,7 @@ fn nor_after_a_boot() {
     let _together = together();
     let mut world = marking_by_destination();
     world.stop(3);
-    world.run(3, "nft delete table inet neap_daemon");
+    world.unseal(3);
     world.start(3);
     world.until("it answers", || world.attempt(1, "ping -c1 -W1 20.0.0.1").is_ok());
     assert!(!withdraws_for_a_monitor(&world, 102));

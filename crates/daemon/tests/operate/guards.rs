@@ -1059,11 +1059,9 @@ fn a_prefix_inside_a_lan_that_is_yet_to_come_stays_refused_after_a_boot_and_a_fl
     world.run(1, "ip address delete 10.8.0.1/24 dev uplink");
     world.forget_as_at_a_boot(1);
     world.guard(1);
-    // An uplink that comes up after `neap guard` has no screen.
-    world.run(1, "tc qdisc delete dev uplink clsact");
     assert_eq!(wire.carries(&world, 1, &["10.8.0.200"]), [false]);
     world.run(1, "nft flush ruleset");
-    assert_eq!(wire.carries(&world, 1, &["10.8.0.200"]), [false], "only the seal guards it");
+    assert_eq!(wire.carries(&world, 1, &["10.8.0.200"]), [false]);
 }
 
 #[test]

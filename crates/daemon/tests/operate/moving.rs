@@ -120,14 +120,13 @@ fn an_ipv6_reverse_path_filter_passes_a_moved_peers_answers_to_an_announced_addr
 }
 
 #[test]
-#[should_panic(expected = "known issue: only a mark leads such a filter past the overlay")]
-fn it_passes_them_without_neaps_table_too() {
+fn it_passes_them_also_after_a_flush_of_the_firewall() {
     let _together = together();
     let world = moved_name("", "::ffff:30.0.9.9", "fd70::3");
     world.until("the calls have their rules", || world.way(1, "fd70::3 ipproto udp mark 78") == "default");
     world.neap(1, "reload");
     world.pause(1);
-    let dropped = ["true", "nft delete table inet neap_daemon"].map(|change| {
+    let dropped = ["true", "nft flush ruleset"].map(|change| {
         world.run(1, change);
         world.firewall(
             1,
@@ -138,6 +137,5 @@ fn it_passes_them_without_neaps_table_too() {
         world.until("it has come", || world.counted(1)[0] > 0);
         world.counted(1)[1]
     });
-    assert_eq!(dropped[0], 0);
-    assert_eq!(dropped[1], 0, "known issue: only a mark leads such a filter past the overlay");
+    assert_eq!(dropped, [0, 0]);
 }

@@ -80,7 +80,7 @@ fn naming_the_uplink_leads_no_call_past_the_exit() {
         world.way_once_dead(1, "fd00:9::3");
         assert_eq!(leaks(&world, &["0", "5000"]), 0, "with no daemon: {rules}");
         world.run(1, "nft flush ruleset");
-        assert_eq!(leaks(&world, &["0"]), 0, "without nftables: {rules}");
+        assert_eq!(leaks(&world, &["0", "5000"]), 0, "after a flush: {rules}");
     }
 }
 
@@ -106,14 +106,19 @@ fn a_socket_that_names_the_uplink_passes_for_each_listed_reason() {
     {
         world.run(node, &format!("ip link add vx up type vxlan id 7 dstport 4789 {ends} && ip address add 10.77.0.{node}/24 dev vx"));
     }
-    world.run(1, "ping -c1 -w9 10.77.0.2");
-    world.run(1, "for v in -4 -6; do ip $v rule add oif to2 lookup main; done");
-    world.neap(1, "reload");
-    check(&SERVERS);
+    let is_named =
+        || world.neap(1, &format!("check --config {:?}", world.path(1, "toml"))).contains("tunnel vx");
+    assert!(is_named());
+    world
+        .run(1, "! ping -c1 -W0.3 10.77.0.2 && ip route add 20.0.0.1 via 30.0.1.2 && ping -c1 -w9 10.77.0.2");
+    assert!(!is_named());
+    let marked = |it: &Socket| it.set_mark(79).map(|()| name_uplink(it)).unwrap();
+    for to in ["20.0.0.4", SERVERS[1]].map(|it| SocketAddr::new(it.parse().unwrap(), 9)) {
+        assert_eq!([Type::DGRAM, Type::STREAM].map(|it| world.sends(it, 0, to, marked)), ["default"; 2]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a decoy goes with its interface")]
 fn an_ipv6_call_that_prefers_an_uplink_which_has_been_down_meets_no_rule_for_a_source() {
     let _together = together();
     let world = client("");
@@ -121,11 +126,10 @@ fn an_ipv6_call_that_prefers_an_uplink_which_has_been_down_meets_no_rule_for_a_s
     world.neap(1, "reload");
     world.pause(1);
     world.run(1, FLAP);
-    assert_eq!(leaks(&world, &["5000"]), 0, "known issue: a decoy goes with its interface");
+    assert_eq!(leaks(&world, &["5000"]), 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue: only uplinks have a screen")]
 fn a_socket_that_names_a_second_port_reaches_no_router_with_proxy_arp_while_the_firewall_is_flushed() {
     let _together = together();
     let world = client("");
@@ -136,7 +140,7 @@ fn a_socket_that_names_a_second_port_reaches_no_router_with_proxy_arp_while_the_
     let is_answered = || world.attempt(1, "ping -c1 -W2 -I second 20.0.0.1").is_ok();
     assert!(!is_answered());
     world.run(1, "nft flush ruleset; sysctl -qw net.ipv4.conf.all.rp_filter=2");
-    assert!(!is_answered(), "known issue: only uplinks have a screen");
+    assert!(!is_answered());
 }
 
 #[test]
@@ -145,8 +149,8 @@ fn an_exempt_call_leaves_by_the_uplink_that_it_prefers() {
     let world = client("");
     world.plug_named((1, "second"), (2, "second"));
     [1, 2].into_iter().for_each(|it| _ = world.run(it, &format!("ip address add 30.0.2.{it}/24 dev second")));
-    world.run(1, "ip route add default via 30.0.2.2 metric 200 && ip rule add to 20.0.0.2 lookup main");
-    world.neap(1, "reload");
+    world.run(1, "ip route add default via 30.0.2.2 metric 200");
+    world.reload(1, &format!("protect = ['20.0.0.2']\n{}", world.read(1, "toml"))).unwrap();
     world.firewall(
         2,
         "prerouting",

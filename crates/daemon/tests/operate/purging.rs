@@ -9,6 +9,7 @@ use crate::{World, together};
 const POSTRM: &str = include_str!("../../../../packaging/debian/postrm");
 
 /// Runs the script on node 1 with only these programs. Those that would touch the machine's files do nothing.
+/// The node's file `neap` stands in for that program.
 fn postrm(world: &World, programs: &[&str], arguments: &str) -> String {
     let bin = tempfile::tempdir().unwrap();
     for name in programs {
@@ -17,55 +18,66 @@ fn postrm(world: &World, programs: &[&str], arguments: &str) -> String {
     for name in ["rm", "systemctl", "deb-systemd-invoke"] {
         world.run(1, &format!("cd {:?} && echo '#!/bin/sh' >{name} && chmod +x {name}", bin.path()));
     }
+    world.run(1, &format!("! test -e {0:?} || install {0:?} {1:?}/neap", world.path(1, "neap"), bin.path()));
     fs::write(world.path(1, "postrm"), POSTRM).unwrap();
     let [root, script] = ["root", "postrm"].map(|it| world.path(1, it));
     world.run(1, &format!("DPKG_ROOT={root:?} PATH={:?} /bin/sh {script:?} {arguments}", bin.path()))
 }
 
-#[test]
-fn a_purge_leaves_nothing_or_says_that_it_lacks_iproute2() {
+const TOOLS: [&str; 4] = ["grep", "ip", "ss", "nft"];
+
+fn check_removal(remove: impl Fn(&World)) {
     let _together = together();
     let mut world = network("", "30.0.3.9");
-    world.run(1, "nft 'table ip t { chain c { type filter hook output priority 0; ct state new; }; }'");
     let left = |world: &World, traces: &[&'static str]| {
         let listing = "for v in -4 -6; do ip $v route show table all; ip $v rule; done; ip address
-            nft list tables; tc qdisc; sysctl net.ipv4.conf";
+            nft list tables; ss -xa; sysctl net.ipv4.conf";
         let host = world.run(1, listing);
         traces.iter().copied().filter(|it| host.contains(it)).collect::<Vec<_>>()
     };
     let settings = world.run(1, "sysctl net.ipv4.conf.to2.rp_filter");
     // Beside a rule for a mark, the daemon changes another setting.
     for (rule, setting) in [("lookup 5", "src_valid_mark = 78"), ("fwmark 1 lookup 5", "rp_filter = 7")] {
-        let traces = ["neap0", "neap-sink", "proto 78", "clsact", "table inet neap_daemon", setting];
+        let traces = ["neap0", "neap-sink", "proto 78", "neap/guard", "table inet neap_daemon", setting];
         world.run(1, &format!("ip rule add {rule}"));
         world.until("the daemon has made everything", || left(&world, &traces) == traces);
+        assert!(world.try_neap(1, "lift").unwrap_err().contains("stop the daemon first"));
         world.crash(1);
-        assert!(postrm(&world, &["sed", "grep"], "purge").contains("iproute2 is gone"));
-        assert_eq!(postrm(&world, &["sed", "grep", "ip", "nft", "tc"], "purge"), "");
-        assert_eq!(left(&world, &traces), [""; 0]);
+        remove(&world);
+        world.until("all is gone", || left(&world, &traces).is_empty());
+        remove(&world);
         assert_eq!(world.run(1, "sysctl net.ipv4.conf.to2.rp_filter"), settings);
+        assert_eq!(world.run(1, "ip rule show table 5").lines().count(), 1);
+        world.run(1, &format!("ip rule delete {rule}"));
         world.start(1);
     }
 }
 
 #[test]
-fn a_purge_takes_the_seal_out_of_a_saved_firewall_and_leaves_the_rest() {
+fn neap_lift_leaves_nothing_and_waits_for_the_daemon_to_be_stopped() {
+    check_removal(|world| assert_eq!(world.neap(1, "lift"), ""));
+}
+
+#[test]
+fn a_purge_leaves_nothing_or_says_that_it_lacks_iproute2() {
+    check_removal(|world| {
+        assert!(postrm(world, &["grep"], "purge").contains("iproute2 is gone"));
+        assert_eq!(postrm(world, &TOOLS, "purge"), "");
+    });
+}
+
+#[test]
+fn a_purge_edits_no_saved_firewall_and_names_those_that_have_the_last_releases_table() {
     let _together = together();
     let mut world = crate::leaks::gateways(2, "");
-    world.firewall(1, "input", "tcp dport 23 drop");
     world.crash(1);
-    let (root, saved) = (world.path(1, "root"), world.run(1, "nft -s list ruleset"));
-    let by_hand = "table inet neap_daemon {\n chain c { } }\ntable inet mine {\n}\n";
-    let files =
-        ["etc/nftables.conf", "etc/nftables.d/my rules.nft", "etc/by-hand.nft"].map(|it| root.join(it));
-    fs::create_dir_all(root.join("etc/nftables.d")).unwrap();
-    files.iter().zip([&saved, &saved, by_hand]).for_each(|(file, text)| fs::write(file, text).unwrap());
-    let said = postrm(&world, &["sed", "grep", "ip", "nft", "install"], "purge");
-    assert_eq!(said.matches("take the table").count(), 1, "{said}");
-    let rest = world.run(1, "nft -s list ruleset");
-    assert!(saved.contains("neap_daemon") && rest.contains("dport 23"));
-    assert_eq!(files.map(|it| fs::read_to_string(it).unwrap()), [&rest, &rest, by_hand]);
-    assert_eq!(fs::read_to_string(root.join("var/backups/neap/etc/nftables.conf")).unwrap(), saved);
+    let (etc, saved) = (world.path(1, "root").join("etc"), world.run(1, "nft -s list ruleset"));
+    let files = [("nftables.conf", &*saved), ("my old rules.nft", "table inet neap_daemon {\n}\n")];
+    fs::create_dir_all(&etc).unwrap();
+    files.iter().for_each(|(name, text)| fs::write(etc.join(name), text).unwrap());
+    let said = postrm(&world, &TOOLS, "purge");
+    assert!(said.lines().count() == 1 && said.contains("my old rules.nft"), "{said}");
+    files.iter().for_each(|(name, text)| assert_eq!(fs::read_to_string(etc.join(name)).unwrap(), *text));
 }
 
 #[test]
@@ -77,37 +89,23 @@ fn the_package_depends_on_the_programs_that_its_purge_needs() {
 }
 
 #[test]
-fn going_back_to_a_release_without_the_seal_takes_it_away_and_leaves_the_guard_routes() {
+fn going_back_has_the_earlier_release_write_its_seal_and_then_takes_this_ones_away() {
     let _together = together();
     let mut world = crate::leaks::gateways(2, "");
     world.crash(1);
-    let programs = ["sed", "grep", "ip", "nft", "dpkg"];
-    let is_sealed = || world.run(1, "nft list tables").contains("neap_daemon");
-    assert_eq!((postrm(&world, &programs, "upgrade 0.4.1").as_str(), is_sealed()), ("", true));
-    assert_eq!((postrm(&world, &programs, "upgrade 0.3.0").as_str(), is_sealed()), ("", false));
+    let upgrade_to = |program: &str| {
+        fs::write(world.path(1, "neap"), format!("#!/bin/sh\n{program}")).unwrap();
+        postrm(&world, &TOOLS, "upgrade 0.4.0")
+    };
+    assert_eq!(upgrade_to(&format!("exec {} \"$@\"", crate::NEAP)), "");
+    assert!(world.has_seal(1));
+    let said =
+        upgrade_to(r#"[ "$1" = guard ] && nft list tables | grep neap && nft add table inet neap_daemon"#);
+    assert_eq!(said, "table inet neap_daemon_owned \n");
+    world.until("only that one's is left", || {
+        world.run(1, "nft list tables | grep neap") == "table inet neap_daemon\n"
+    });
     assert_eq!(world.way_once_dead(1, "10.9.0.2"), "refused");
-}
-
-/// That release takes a masked mark for a whole one, and so cannot delete its rule.
-#[test]
-fn going_back_leaves_only_rules_that_the_last_release_can_delete_and_they_still_guard() {
-    let _together = together();
-    for lines in ["", "table = 78"] {
-        let mut world = network(lines, "30.0.3.9");
-        world.run(1, "for v in -4 -6; do ip $v rule add priority 100 lookup 78; done");
-        world.browses_by_the_exit();
-        world.neap(1, "reload");
-        world.crash(1);
-        world.way_once_dead(1, "fd00:9::3");
-        assert_eq!(postrm(&world, &["sed", "grep", "ip", "nft", "dpkg"], "upgrade 0.3.0"), "");
-        let left = world.run(1, "ip rule; ip -6 rule; ip link");
-        for unknown in ["/0xf", "unreachable", "goto", "21000", "21400", "21410", "neap-sink"] {
-            assert!(!left.contains(unknown), "{left}");
-        }
-        assert_eq!(left.matches("not from all fwmark 0x4e lookup").count(), 2, "{left}");
-        world.run(1, "! ping -c1 -W0.2 20.0.0.1 && ! ping -c1 -W0.2 2a00::1");
-        assert_eq!(world.counted(2), [0, 0, 0]);
-    }
 }
 
 #[test]
@@ -127,36 +125,4 @@ fn the_units_reload_finds_a_control_socket_that_has_been_moved() {
         world.run(1, &format!("NEAP_SOCKET={:?} {command}", world.path(2, "sock"))),
         "nothing changed\n"
     );
-}
-
-/// A script stands in for `systemctl`, and runs the command of the guard's unit.
-#[test]
-fn a_start_of_nftables_is_followed_by_the_guard_unless_the_host_is_booting_or_a_daemon_runs() {
-    let _together = together();
-    let mut world = crate::leaks::gateways(2, "");
-    world.stop(1);
-    let value = |unit: &'static str, key| unit.lines().find_map(|it| it.strip_prefix(key)).unwrap();
-    let reseal = include_str!("../../../../packaging/neap-reseal.service");
-    assert_eq!(value(reseal, "WantedBy="), "nftables.service");
-    assert!(value(reseal, "After=").contains("nftables.service"));
-    assert_eq!(value(include_str!("../../../../packaging/neap.service"), "Also="), "neap-reseal.service");
-    let guard = value(include_str!("../../../../packaging/neap-guard.service"), "ExecReload=/usr/bin/neap ");
-    let (config, systemctl) = (world.path(1, "toml"), world.path(1, "systemctl"));
-    let script = format!(
-        "case \"$2 $3\" in is-active*) echo $ACTIVE | grep -qw $3;;
-        'reload-or-restart neap-guard.service') {} {} --config {config:?};; *) false;; esac",
-        crate::NEAP,
-        guard.split(" --config").next().unwrap()
-    );
-    fs::write(&systemctl, script).unwrap();
-    let unit = ["ExecCondition=", "ExecStart="].map(|it| value(reseal, it)).join(" && ");
-    let unit = unit
-        .replace("/bin/systemctl", "systemctl")
-        .replace("systemctl", &format!("sh {}", systemctl.display()));
-    for (active, is_sealed) in
-        [("", false), ("multi-user.target neap.service", false), ("multi-user.target", true)]
-    {
-        let _ = world.attempt(1, &format!("nft flush ruleset; export ACTIVE='{active}'; {unit}"));
-        assert_eq!(world.run(1, "nft list tables").contains("neap_daemon"), is_sealed, "{active}");
-    }
 }

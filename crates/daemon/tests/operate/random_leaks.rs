@@ -50,8 +50,7 @@ enum Step {
     Flush {
         restore: bool,
     },
-    /// A script that may fail, and after which the routes are no guard until the host is mended.
-    Bypass(&'static str),
+    /// A script that may fail.
     Script(&'static str),
     Mend,
 }
@@ -65,12 +64,12 @@ const CHOICES: [Step; 22] = [
     Step::Reboot,
     Step::Flush { restore: false },
     Step::Flush { restore: true },
-    Step::Bypass("ip link set neap0 down"),
-    Step::Bypass("ip link delete neap0"),
-    Step::Bypass("ip route flush proto 78; ip -6 route flush proto 78"),
-    Step::Bypass("ip address flush dev neap0"),
-    Step::Bypass("ip rule add pref 5 fwmark 0x500 lookup 100; ip -6 rule add pref 5 fwmark 0x500 lookup 100"),
-    Step::Bypass(
+    Step::Script("ip link set neap0 down"),
+    Step::Script("ip link delete neap0"),
+    Step::Script("ip route flush proto 78; ip -6 route flush proto 78"),
+    Step::Script("ip address flush dev neap0"),
+    Step::Script("ip rule add pref 5 fwmark 0x500 lookup 100; ip -6 rule add pref 5 fwmark 0x500 lookup 100"),
+    Step::Script(
         "ip rule add pref 5 from 198.18.0.0/16 lookup 100; ip -6 rule add pref 5 from 2001:db8::/32 lookup 100",
     ),
     Step::Script("ip link set lan down"),
@@ -102,7 +101,6 @@ struct Fleet {
     uses_exit: bool,
     calls: Arc<Calls>,
     is_running: [bool; 4],
-    is_bypassed: [bool; 4],
 }
 
 impl Fleet {
@@ -153,8 +151,7 @@ impl Fleet {
             ),
         );
         NODES.into_iter().for_each(|node| world.start(node));
-        let mut fleet =
-            Self { world, uses_exit, calls: Arc::default(), is_running: [true; 4], is_bypassed: [false; 4] };
+        let mut fleet = Self { world, uses_exit, calls: Arc::default(), is_running: [true; 4] };
         fleet.calm();
         fleet
     }
@@ -211,13 +208,9 @@ impl Fleet {
             let ways = || SERVERS.map(|it| self.world.way(1, it));
             self.world.until("the exit is in use", || ways() == ["overlay"; 2]);
         }
-        // Only the firewall holds back a socket that connected while the rules were gone.
-        self.calls.lock().unwrap().clear();
-        self.is_bypassed = [false; 4];
     }
 
     fn delete(&mut self, node: usize, deletion: &str, pick: u16) {
-        self.is_bypassed[node] = true;
         let one = format!("one() {{ awk '{{ line[NR] = $0 }} END {{ print line[{pick} % NR + 1] }}'; }}");
         let _ = self.world.attempt(node, &format!("{one}; for ip in 'ip -4' 'ip -6'; do {deletion}; done"));
     }
@@ -243,38 +236,27 @@ impl Fleet {
                 self.world.run(
                     node,
                     &format!(
-                        "ip link set uplink down; ip link set lan down; ip link delete group 6327; nft flush ruleset
-                        for ip in 'ip -4' 'ip -6'; do $ip route flush table all proto 78; $ip rule flush proto 78; done
+                        "ip link set uplink down; ip link set lan down; nft flush ruleset
+                        {NEAP} lift || exit
                         {NEAP} guard --config {config:?}"
                     ),
                 );
                 self.mend(node);
             }
             Step::Flush { restore } => {
-                // Only one of the two defences may be down at a time, and only a daemon puts the firewall back.
-                if self.is_bypassed[node] || !self.is_running[node] {
-                    self.calm();
-                }
-                let table = || self.world.attempt(node, "nft list table inet neap_daemon");
-                self.world
-                    .until("the daemon answers", || self.world.status(node).is_some() && table().is_ok());
                 let old = if restore { self.world.read(node, "nft") } else { String::new() };
                 fs::write(&saved, format!("flush ruleset\n{old}")).unwrap();
-                let now = table().unwrap();
+                let now = self.world.run(node, "nft list ruleset");
                 self.world.run(node, &format!("nft -f {saved:?}"));
                 fs::write(&saved, now).unwrap();
-                self.world.until("the firewall is back", || table().is_ok());
             }
-            Step::Bypass(script) | Step::Script(script) => {
-                self.is_bypassed[node] |= matches!(step, Step::Bypass(_));
-                let _ = self.world.attempt(node, script);
-            }
+            Step::Script(script) => _ = self.world.attempt(node, script),
             Step::Mend => self.mend(node),
         }
     }
 
     /// Sockets of each kind that routing treats differently: plain, marked, on the uplink's address, and on other hosts.
-    /// Each comes with its destinations. Only the plain ones must take the exit, so only they send to the Internet.
+    /// Each comes with its destinations.
     fn senders(&self) -> Vec<(UdpSocket, Vec<IpAddr>)> {
         let servers = |node| SERVERS.into_iter().filter(move |_| node == 1 && self.uses_exit);
         let all = |node| destinations(node).chain(servers(node).map(|it| it.parse().unwrap())).collect();
@@ -285,7 +267,7 @@ impl Fleet {
             setsockopt(&marked, sockopt::Mark, &0x500).unwrap();
             let public = [format!("::ffff:198.18.{node}.2"), format!("2001:db8:{node}::2")];
             let others = public.map(|it| bind(node, &it)).into_iter().chain([marked]);
-            sockets.extend(others.map(|it| (it, destinations(node).collect())));
+            sockets.extend(others.map(|it| (it, all(node))));
             sockets.push((bind(node, "::"), all(node)));
         }
         sockets.iter().for_each(|(socket, _)| socket.set_nonblocking(true).unwrap());

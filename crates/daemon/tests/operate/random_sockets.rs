@@ -114,10 +114,7 @@ impl Host {
                 self.world.run(1, &format!("for it in 30.0.2.2 2b00:2::2; do ip route add {route} || ip route delete {route}; done"));
             }
             Step::ReloadFirewall => {
-                // A port without a default route has no screen, so only the firewall holds back the calls that name it.
-                self.sockets.retain(|it| it.0.device().unwrap().as_deref() != Some(b"second"));
                 self.world.run(1, &format!("nft flush ruleset && {TRANSLATION}"));
-                self.world.guard(1);
             }
         }
         self.is_running ^= matches!(step, Step::StopOrStart);
@@ -151,14 +148,12 @@ impl Host {
 
     /// Sends from sockets that only prefer an interface, connected or not.
     fn send_by_preference(&mut self) {
-        // A rule for the source that no daemon has seen lets such an IPv6 call out, which `naming.rs` expects.
-        let has_ipv6 = self.is_running || !self.world.run(1, "ip -6 rule show table 9").contains("from 2b00");
         if self.is_running {
             self.world.neap(1, "reload");
         }
         for _ in 0..6 {
             let random = &mut self.preferences;
-            let version = random.random_range(0..=usize::from(has_ipv6));
+            let version = random.random_range(0..=1usize);
             let options = crate::naming::preferring(&self.world, ["to2", "second"].choose(random).unwrap());
             let to = SocketAddr::new(address([SERVERS, EXIT].choose(random).unwrap()[version]), PORT);
             let from = SocketAddr::new(address(ANY[version]), *[0, 4999, 50_999].choose(random).unwrap());

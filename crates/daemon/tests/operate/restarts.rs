@@ -223,13 +223,14 @@ fn a_tunnel_shows_dscps_again_as_soon_as_its_neighbour_has_restarted() {
     shows_dscp(&world);
 }
 
-/// The daemon's children that have not ended.
+/// The daemon's keepers that have not ended.
 fn keepers(world: &World, node: usize) -> Vec<Pid> {
     let parent = format!("PPid:\t{}\n", world.thread(node, "neap"));
     let keeper = |process: fs::DirEntry| {
         let status = fs::read_to_string(process.path().join("status")).ok()?;
         let pid = Pid::from_raw(process.file_name().to_str()?.parse().ok()?);
-        (status.contains(&parent) && !status.contains("zombie")).then_some(pid)
+        let is_keeper = fs::read(process.path().join("cmdline")).ok()?.ends_with(b"keep\0");
+        (status.contains(&parent) && is_keeper).then_some(pid)
     };
     fs::read_dir("/proc").unwrap().flatten().filter_map(keeper).collect()
 }

@@ -7,20 +7,22 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use neap_host::Deed;
 use neap_sandbox::Namespace;
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::leaks::{LAN_HOSTS, gateways};
-use crate::{World, together};
+use crate::{NEAP, Process, World, together};
 
 const LAN: &str = "announce = ['10.60.1.0/24', 'fd60:0:1::/64']";
-const NODE_2: [&str; 2] = ["10.9.0.2", "fd00:9::2"];
+pub const NODE_2: [&str; 2] = ["10.9.0.2", "fd00:9::2"];
 const INTERNET: [&str; 2] = ["20.0.0.1", "2a00::1"];
 /// An operator's rule that leads every packet past the guard routes.
-const PAST_THE_GUARDS: &str =
+pub const PAST_THE_GUARDS: &str =
     "ip route replace default via 192.0.2.2 table 100; ip route replace default via 2001:db8::2 table 100
     for v in -4 -6; do ip $v rule add priority 101 ipproto udp dport 9 lookup 100; done";
 
@@ -120,11 +122,21 @@ impl Wire {
 impl World {
     /// Takes away all that the node's stopped daemon has left in the kernel.
     pub fn forget_as_at_a_boot(&self, node: usize) {
-        self.run(
-            node,
-            "ip link delete group 6327; nft delete table inet neap_daemon; for it in uplink to2; do tc qdisc delete dev $it clsact; done
-            for v in -4 -6; do ip $v route flush proto 78 table all; ip $v rule flush protocol 78; done",
-        );
+        self.neap(node, "lift");
+    }
+
+    /// Leaves the node only its routes and rules, as if all who hold its seal had been killed.
+    pub fn unseal(&self, node: usize) {
+        self.within(node, Deed::borrow).unwrap().unwrap().give_up().unwrap();
+    }
+
+    /// The same, and no daemon can write a seal until the result is dropped: a frozen holder has an empty table.
+    pub fn deny_seal(&self, node: usize) -> Process {
+        self.unseal(node);
+        let holder = self.spawn(node, &format!("exec {NEAP} guard --hold"));
+        self.until("it holds the table", || self.within(node, Deed::borrow).is_ok_and(|it| it.is_some()));
+        kill(Pid::from_raw(holder.0.id() as i32), Signal::SIGSTOP).unwrap();
+        holder
     }
 
     pub fn guard(&self, node: usize) -> String {
@@ -132,7 +144,7 @@ impl World {
     }
 
     /// Waits until the node's seal drops what a rule has led past the guard routes.
-    fn until_sealed(&self, wire: &Wire, addresses: &[&str]) {
+    pub fn until_sealed(&self, wire: &Wire, addresses: &[&str]) {
         self.until("they are sealed", || !wire.carries(self, wire.node, addresses).contains(&true));
         assert_eq!(wire.carries(self, wire.node, &INTERNET), [true; 2]);
     }
@@ -152,8 +164,6 @@ fn a_flush_or_a_saved_firewall_leaves_the_host_sealed_as_it_is_now() {
     world.until("the seal has followed", || is_as_now(&world));
     for reload in ["nft flush ruleset".to_owned(), format!("nft -f {saved:?}")] {
         world.run(1, &reload);
-        // This is answered after the kernel thread's next turn.
-        world.neap(1, "reload");
         assert!(is_as_now(&world), "after {reload}");
     }
     world.until("the drops are counted", || world.status(1).unwrap().counters.seal_drops > 0);
@@ -161,7 +171,9 @@ fn a_flush_or_a_saved_firewall_leaves_the_host_sealed_as_it_is_now() {
     world.crash(1);
     world.way_once_dead(1, NODE_2[0]);
     assert!(is_as_now(&world), "with no daemon");
-    world.run(1, "nft flush ruleset && tc qdisc delete dev uplink clsact");
+    world.run(1, &format!("nft flush ruleset && nft -f {saved:?}"));
+    assert!(is_as_now(&world), "after a flush with no daemon");
+    world.unseal(1);
     assert_eq!(wire.carries(&world, 1, &NODE_2), [true; 2], "the rule does not pass the guard routes");
     world.guard(1);
     assert!(is_as_now(&world), "after `neap guard`");
@@ -181,7 +193,7 @@ fn neap_guard_seals_a_host_whose_daemon_is_frozen_or_has_only_just_gone() {
             world.signal(1, signal);
             world.reap(1);
         }
-        world.run(1, "nft flush ruleset");
+        world.unseal(1);
         world.guard(1);
         assert_eq!(
             wire.carries(&world, 1, &[NODE_2, INTERNET].concat()),
@@ -222,20 +234,13 @@ fn no_packet_slips_through_while_the_firewall_is_being_flushed() {
 }
 
 #[test]
-fn the_seal_and_a_saved_copy_of_it_hold_whatever_the_date() {
+fn the_seal_holds_whatever_the_date() {
     let _together = together();
-    let mut world = gateways(2, "");
-    let wire = Wire::tap(&world, 1);
-    world.crash(1);
-    let saved = world.run(1, "nft list table inet neap_daemon");
-    // A namespace has no date of its own, so any date in the rules is moved back instead.
-    let aged = world.run(1, "nft list table inet neap_daemon | sed -E 's/\"[0-9]{4}-/\"2001-/'");
-    for table in [saved, aged] {
-        world.run(1, "nft add table inet neap_daemon; ip link add neap1 group 6327 type veth");
-        world.forget_as_at_a_boot(1);
-        world.run(1, &format!("nft -f - <<'END'\n{table}\nEND"));
-        assert_eq!(wire.carries(&world, 1, &NODE_2), [false; 2]);
-    }
+    let seal = gateways(2, "").run(1, "nft list ruleset");
+    assert!(
+        seal.contains("chain seal ") && !["time ", "day ", "hour "].iter().any(|it| seal.contains(it)),
+        "{seal}"
+    );
 }
 
 #[test]
@@ -273,7 +278,7 @@ fn a_lost_lan_is_not_reached_by_a_wider_route_to_the_default_gateway() {
     world.run(2, "ip route add 10.0.0.0/8 via 192.0.2.2 && ip route add fd60::/16 via 2001:db8::2");
     world.until("the gateway serves the LAN", || world.is_served_by(1, "node2"));
     world.neap(2, "reload");
-    let stopped = || world.run(2, "nft list chain inet neap_daemon stop").contains("packets 2 ");
+    let stopped = || world.run(2, "nft list ruleset | grep -A1 'chain stop'").contains("packets 2 ");
     // Only the kernel thread would hear of the loss, and it waits for the file that a reload reads.
     world.run(2, &format!("rm {0:?} && mkfifo {0:?}", world.path(2, "toml")));
     world.signal(2, Signal::SIGHUP);
@@ -397,12 +402,7 @@ fn a_host_that_cannot_be_sealed_says_so_and_keeps_its_guard_routes() {
     let wire = Wire::tap(&world, 1);
     assert_eq!(world.status(1).unwrap().unsealed, None);
     world.crash(1);
-    // Only its owner may change such a table, for as long as that process runs.
-    let _owner = world.spawn(
-        1,
-        "nft delete table inet neap_daemon; { echo 'add table inet neap_daemon { flags owner; }'; exec sleep 60; } | nft -i",
-    );
-    world.until("the table is taken", || world.run(1, "nft list ruleset").contains("flags owner"));
+    let _holder = world.deny_seal(1);
     world.start(1);
     world.converge();
     world.ping(1, 2);

@@ -78,22 +78,28 @@ fn what_is_translated_to_a_lost_network_takes_no_default_route() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: only the seal knows what was translated")]
-fn nor_does_it_while_the_seal_is_flushed() {
+fn nor_does_it_while_the_firewall_is_reloaded_again_and_again() {
     let _together = together();
     let world = gateways(2, ROLES[0]);
-    let (wire, guest) = (Wire::tap(&world, 2), guest(&world, 2));
+    let (wire, _guest) = (Wire::tap(&world, 2), guest(&world, 2));
     translate(&world, GUEST);
-    let server = on(&guest);
-    // While another program owns the table, the daemon cannot write it again.
-    let take = "add table inet neap_daemon; delete table inet neap_daemon; add table inet neap_daemon { flags owner; }";
-    let _owner = world.spawn(2, &format!("exec bash -c \"exec nft -i < <(echo '{take}'; sleep 120)\""));
-    world.until("the table is taken", || world.run(2, "nft list ruleset").contains("flags owner"));
-    send_from_1(&world, &MAPPED);
-    MAPPED.iter().for_each(|_| world.until("it arrives", || server.recv(&mut [0; 9]).is_ok()));
-    world.run(2, "ip link set inner down");
-    let leaks = carried(&world, &wire, 2, || send_from_1(&world, &MAPPED));
-    assert_eq!(leaks, [""; 0], "known issue: only the seal knows what was translated");
+    let saved = world.path(2, "nft");
+    world.run(
+        2,
+        &format!("{{ echo flush ruleset; nft list table inet n; }} >{saved:?}; ip link set inner down"),
+    );
+    send_from_1(&world, &GATEWAY);
+    let socket = world.within(1, || UdpSocket::bind("[::]:0").unwrap());
+    let leaks = carried(&world, &wire, 100, || {
+        let mut reloads =
+            world.spawn(2, &format!("for it in $(seq 20); do nft -f {saved:?} || exit; sleep 0.05; done"));
+        while reloads.0.try_wait().unwrap().is_none() {
+            GATEWAY.into_iter().for_each(|to| _ = socket.send_to(b"secret", (to, 9)));
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        assert!(reloads.0.wait().unwrap().success());
+    });
+    assert_eq!(leaks, [""; 0]);
 }
 
 #[test]
@@ -239,13 +245,9 @@ fn connections_from_before_the_seal_go_on_unless_their_network_is_lost() {
     let (wire, guest) = (Wire::tap(&world, 2), guest(&world, 2));
     let (abroad, near, server) = (from_abroad(&wire), on(&guest), world.within(1, discard_port));
     sh(&wire.far_end, "ip route add default via 192.0.2.1; ip route add default via 2001:db8::1");
-    // While another program owns the table, the daemon forwards and labels nothing.
+    // While it cannot write the table, the daemon forwards and labels nothing.
     world.crash(2);
-    let owner = world.spawn(
-        2,
-        "nft flush ruleset; exec bash -c \"exec nft -i < <(echo 'add table inet neap_daemon { flags owner; }'; sleep 120)\"",
-    );
-    world.until("the table is taken", || world.run(2, "nft list ruleset").contains("flags owner"));
+    let owner = world.deny_seal(2);
     world.run(2, "nft 'table inet n { chain c { type nat hook postrouting priority 100; oifname neap0 masquerade; }; }'");
     world.run(2, "sysctl -qw net.netfilter.nf_conntrack_udp_timeout=300");
     world.start(2);

@@ -139,7 +139,7 @@ fn a_lan_inside_a_prefix_in_the_operators_table_is_reached_and_leaks_nothing_onc
         world.guard(1);
         world.run(1, "ip address add 10.61.0.1/24 dev inner; ip address add fd61::1/64 dev inner nodad");
         world.run(1, pings);
-        for loss in ["ip link set inner down", "nft flush ruleset; tc qdisc delete dev uplink clsact"] {
+        for loss in ["ip link set inner down", "nft flush ruleset"] {
             world.run(1, loss);
             let carried = wire.carries(&world, 1, &["10.61.0.9", "fd61::9", "20.0.0.1"]);
             assert_eq!(carried, [false, false, true], "{loss}");

@@ -89,8 +89,6 @@ pub enum Field {
     FibDaddrType,
     /// The same, where only the addresses of the outgoing interface are local.
     FibSaddrTypeOnOif,
-    /// The same, for a lookup with the packet's mark. Only IPv6 follows the policy rules for it.
-    MarkedFibDaddrType,
     /// `u32`.
     FibDaddrOif,
     FibDaddrOifName,
@@ -219,7 +217,6 @@ impl Field {
             Self::Dport => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (2, 2)),
             Self::Sport => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (0, 2)),
             Self::Realms => other("meta", &[(1, number), (2, libc::NFT_META_RTCLASSID as u32)], []),
-            Self::MarkedFibDaddrType => fib(daddr | mark, address_type),
             Self::ForIpsec => other("rt", &[(1, number), (2, 4)], []),
             Self::IcmpType => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (0, 1)),
             Self::EtherDaddr => payload(libc::NFT_PAYLOAD_LL_HEADER, (0, 6)),

@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 use netlink_packet_netfilter::nftables::{
     self as nft, ChainAttribute, ChainMessage, HookNumber, InetHookNumber, NfTablesMessage as Request,
     RuleAttribute, RuleMessage, SetAttribute, SetElementList, SetElementMessage, SetMessage, TableAttribute,
-    TableFlags, TableMessage,
+    TableMessage,
 };
 
 use super::rule::Rule;
 use super::set::{Element, Set};
 
-/// An operator may well have called a table `neap`.
-pub const NAME: &str = "neap_daemon";
+/// The name ends in a space, which is lost when a saved firewall is loaded. That copy so becomes another table, which the
+/// loading program owns and takes with it as it exits. Under the real name, the kernel would refuse the whole file.
+pub const NAME: &str = "neap_daemon_owned ";
 /// A list of elements has a length of 16 bits, and the largest element takes 120 bytes.
 const ELEMENTS_PER_REQUEST: usize = 256;
 
@@ -36,22 +37,16 @@ pub struct Chain {
     /// With the priority. A packet that no rule decides on is accepted.
     hook: Option<(Hook, i32)>,
     rules: Vec<Rule>,
-    is_first: bool,
 }
 
 impl Chain {
     /// A chain for other chains to jump to.
     pub fn new(name: &str, rules: impl IntoIterator<Item = Rule>) -> Self {
-        Self { name: name.into(), hook: None, rules: rules.into_iter().collect(), is_first: false }
+        Self { name: name.into(), hook: None, rules: rules.into_iter().collect() }
     }
 
     pub fn base(name: &str, hook: Hook, priority: i32, rules: impl IntoIterator<Item = Rule>) -> Self {
         Self { hook: Some((hook, priority)), ..Self::new(name, rules) }
-    }
-
-    /// A flush takes the chains off their hooks one by one, in the order of their making. This one is to go first.
-    pub fn first(self) -> Self {
-        Self { is_first: true, ..self }
     }
 
     fn creation(&self) -> Request {
@@ -87,7 +82,6 @@ impl Chain {
     }
 }
 
-/// A table without chains is left out of the kernel.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Table {
     pub chains: Vec<Chain>,
@@ -111,7 +105,6 @@ impl Table {
         assert!(!ours.sets.iter().any(|it| theirs.sets.contains(it)), "two sets have one name");
         assert!(!ours.chains.iter().any(|it| theirs.chains.contains(it)), "two chains have one name");
         self.chains.extend(other.chains);
-        self.chains.sort_by_key(|it| !it.is_first);
         self.sets.extend(other.sets);
         self
     }
@@ -123,20 +116,12 @@ impl Table {
         }
     }
 
-    /// The requests that delete the kernel's table, whether it exists or not.
-    pub(super) fn deletion() -> Vec<Request> {
-        let table = || TableMessage { attributes: vec![TableAttribute::Name(NAME.into())] };
-        vec![Request::NewTable(table()), Request::DeleteTable(table())]
-    }
-
     /// The requests that turn a table with these names into this one. `known` are its sets whose members are known.
     ///
     /// Chains that stay are refilled and not replaced, so every packet meets either the old rules or the new.
     pub(super) fn replacement(&self, present: &Names, known: &[Set], counts: &Counts) -> Vec<Request> {
-        let attributes = vec![TableAttribute::Name(NAME.into()), TableAttribute::Flags(TableFlags::empty())];
         let all_rules = RuleMessage { attributes: vec![RuleAttribute::Table(NAME.into())] };
-        let mut requests =
-            vec![Request::NewTable(TableMessage { attributes }), Request::DeleteRule(all_rules)];
+        let mut requests = vec![Request::DeleteRule(all_rules)];
         let is_kept = |name: &str| {
             let is_inherited = |it: &Set| it.holds_flows() && present.sets.contains(&it.name);
             self.sets
@@ -182,6 +167,15 @@ impl Table {
         }
         requests
     }
+}
+
+/// The request that fails unless there is a table of this name.
+pub(super) fn question(name: &str) -> Request {
+    Request::GetTable(TableMessage { attributes: vec![TableAttribute::Name(name.into())] })
+}
+
+pub(super) fn deletion(name: &str) -> Request {
+    Request::DeleteTable(TableMessage { attributes: vec![TableAttribute::Name(name.into())] })
 }
 
 fn lists<'a>(set: &Set, elements: impl Iterator<Item = &'a Element>) -> Vec<SetElementMessage> {

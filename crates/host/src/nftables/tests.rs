@@ -10,7 +10,7 @@ use super::table::NAME;
 use super::*;
 
 /// Runs the calling test again in a new namespace. Returns true only in that second run.
-pub fn is_isolated() -> bool {
+fn is_isolated() -> bool {
     if std::env::var_os("NEAP_TEST_ISOLATED").is_some() {
         return true;
     }
@@ -26,7 +26,7 @@ pub fn is_isolated() -> bool {
     false
 }
 
-pub fn sh(script: &str) -> String {
+fn sh(script: &str) -> String {
     let output =
         Command::new("sh").args(["-c", &format!("PATH=$PATH:/usr/sbin:/sbin; {script}")]).output().unwrap();
     assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
@@ -91,6 +91,7 @@ fn every_kind_of_rule_and_set_prints_as_text_that_loads_again() {
     let prefixes = ["10.0.0.0/9", "10.128.0.0/9", "10.1.0.0/16", "240.0.0.0/4", "fd00::/8"];
     Firewall::open().unwrap().write(&table.merged(refusing(prefixes.map(net)))).unwrap();
     let written = listing();
+    assert!(written.contains("flags owner"));
     for text in [
         r#"fd00::/64 . "eth0" . fe80::1"#,
         r#"{ 10.0.0.0/24 . "lan" }"#,
@@ -104,7 +105,7 @@ fn every_kind_of_rule_and_set_prints_as_text_that_loads_again() {
 }
 
 #[test]
-fn whatever_another_program_does_to_the_table_is_undone() {
+fn no_other_program_can_change_the_table() {
     if !is_isolated() {
         return;
     }
@@ -113,27 +114,42 @@ fn whatever_another_program_does_to_the_table_is_undone() {
     let stale = listing();
     firewall.write(&table).unwrap();
     let wanted = listing();
-    for change in [
-        "flush ruleset".to_owned(),
-        format!("flush ruleset\n{stale}"),
-        stale.clone(),
-        format!("flush chain inet {NAME} out"),
-        format!("delete element inet {NAME} far {{ 10.0.0.0/8 }}"),
-        format!("insert rule inet {NAME} out ip daddr {{ 10.0.0.1, 10.0.0.3 }} accept"),
-        format!("add chain inet {NAME} out {{ policy drop; }}"),
-        format!("add table inet {NAME} {{ flags dormant; }}"),
-        format!("flush ruleset; table inet {NAME} {{ chain out {{ type filter hook input priority 7; }}; }}"),
-    ] {
+    let by_name = |verb: &str| {
+        format!(r#"{{"nftables": [{{"{verb}": {{"table": {{"family": "inet", "name": "{NAME}"}}}}}}]}}"#)
+    };
+    for change in ["flush ruleset".to_owned(), format!("flush ruleset\n{stale}"), stale] {
         sh(&format!("nft -f - <<'END'\n{change}\nEND"));
-        firewall.listen();
-        firewall.write(&table).unwrap();
-        assert!(firewall.is_current() && listing() == wanted, "after {change}: {}", listing());
+        assert_eq!(listing(), wanted, "after {change}");
+    }
+    for verb in ["flush", "delete"] {
+        assert!(sh(&format!("! nft -j '{}' 2>&1", by_name(verb))).contains("not permitted"));
     }
     sh("nft add table inet theirs");
     firewall.listen();
     assert!(firewall.is_current());
-    firewall.write(&Table::default()).unwrap();
-    assert_eq!(sh("nft list tables"), "table inet theirs\n");
+}
+
+#[test]
+fn what_shares_the_deed_is_noticed_and_undone_and_the_last_releases_table_is_deleted() {
+    if !is_isolated() {
+        return;
+    }
+    let (mut firewall, table) = (Firewall::open().unwrap(), refusing([net("10.0.0.0/8")]));
+    firewall.write(&table).unwrap();
+    let wanted = listing();
+    let on_another_hook = Table { chains: vec![Chain::base("out", Hook::Input, 7, [])], sets: Vec::new() };
+    let changes: [&dyn Fn(); 3] = [
+        &|| Firewall::open().unwrap().write(&refusing([net("172.16.0.0/12")])).unwrap(),
+        &|| Firewall::open().unwrap().write(&on_another_hook).unwrap(),
+        &|| drop(sh("nft add table inet neap_daemon")),
+    ];
+    for change in changes {
+        change();
+        assert_ne!(listing(), wanted);
+        firewall.listen();
+        firewall.write(&table).unwrap();
+        assert!(firewall.is_current() && listing() == wanted, "{}", listing());
+    }
 }
 
 #[test]

@@ -1,16 +1,16 @@
 //! Keeps the kernel's table as it is wanted, or says why it cannot.
 
+use std::fs;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
-use std::{fs, io};
 
 use neap_core::{Span, Time};
 use neap_sys as sys;
 
 use super::firewall::Firewall;
-use super::table::{NAME, Table};
+use super::table::Table;
 
-/// Two programs that undo each other's changes must not take a core for it.
+/// On a host whose firewall changes all the time, writes must not take a core.
 const REST_PER_REPAIR: u64 = 10;
 const RETRY_AFTER: Span = Span::secs(30);
 /// A storm of route changes brings hundreds of turns a second.
@@ -18,6 +18,8 @@ const LEGACY_READ_EVERY: Span = Span::secs(1);
 
 /// A part of the table, and what to tell the operator if it cannot be written.
 pub type Part<'a> = (&'a Table, &'static str);
+/// Why each part is not in the kernel.
+type Faults = Vec<Option<String>>;
 
 /// If the kernel lacks something that one part of the table needs, the others are still written.
 #[derive(Default)]
@@ -74,11 +76,6 @@ impl Writer {
         self.opened().is_some_and(|it| it.has_nat().unwrap_or(true)) || self.legacy_nat.0
     }
 
-    /// Whether some of the packets that the host forwards may skip its firewall.
-    pub fn host_offloads(&mut self) -> bool {
-        self.firewall.as_mut().is_some_and(Firewall::has_flowtable)
-    }
-
     /// The keys of a set's members, or none if it cannot be read.
     pub fn members(&mut self, set: &str) -> Vec<Vec<u8>> {
         self.opened().and_then(|it| it.members(set).ok()).unwrap_or_default()
@@ -111,24 +108,17 @@ impl Writer {
         for ((fault, new), old) in faults.iter_mut().zip(parts).zip(&self.parts) {
             fault.take_if(|_| new.0.chains != old.0.chains);
         }
-        let mut outcome = self.attempt(parts, &faults);
-        if outcome.is_err() && faults != known {
-            (outcome, faults) = (self.attempt(parts, &known), known);
-        }
-        if outcome.is_err() {
-            faults.fill(Some(String::new()));
-            for position in 0..parts.len() {
-                faults[position] = None;
-                faults[position] = self.attempt(parts, &faults).err().map(|error| error.to_string());
-            }
+        match self.firewall.take().map_or_else(Firewall::open, Ok) {
+            Ok(firewall) => faults = write_sound(self.firewall.insert(firewall), parts, faults, known),
+            Err(error) => faults.fill(Some(error.to_string())),
         }
         for (position, (&(table, warning), fault)) in parts.iter().zip(&faults).enumerate() {
             match (self.fault(position), fault) {
                 (None, Some(why)) if position == 0 || !table.chains.is_empty() => {
-                    tracing::warn!("{warning}: cannot write nftables table {NAME}: {why}")
+                    tracing::warn!("{warning}: cannot write the nftables table: {why}")
                 }
                 (Some(_), None) if !table.chains.is_empty() => {
-                    tracing::info!("nftables table {NAME} is written again")
+                    tracing::info!("the nftables table is written again")
                 }
                 _ => {}
             }
@@ -141,14 +131,24 @@ impl Writer {
             self.next_retry = now + RETRY_AFTER;
         }
     }
+}
 
-    /// Writes the parts that have no fault.
-    fn attempt(&mut self, parts: &[Part], faults: &[Option<String>]) -> io::Result<()> {
+/// Writes the parts that have no fault in `hoped`, or else in `known`, or else all that the kernel takes. Returns the faults.
+fn write_sound(firewall: &mut Firewall, parts: &[Part], hoped: Faults, known: Faults) -> Faults {
+    let mut attempt = |faults: &Faults| {
         let sound = parts.iter().zip(faults).filter(|it| it.1.is_none());
-        let table = sound.fold(Table::default(), |all, (part, _)| all.merged(part.0.clone()));
-        match &mut self.firewall {
-            Some(firewall) => firewall.write(&table),
-            None => self.firewall.insert(Firewall::open()?).write(&table),
-        }
+        firewall.write(&sound.fold(Table::default(), |all, (part, _)| all.merged(part.0.clone())))
+    };
+    if attempt(&hoped).is_ok() {
+        return hoped;
     }
+    if known != hoped && attempt(&known).is_ok() {
+        return known;
+    }
+    let mut faults = vec![Some(String::new()); parts.len()];
+    for position in 0..parts.len() {
+        faults[position] = None;
+        faults[position] = attempt(&faults).err().map(|error| error.to_string());
+    }
+    faults
 }

@@ -251,7 +251,6 @@ impl Reconciler {
         if self.notices.is_some() {
             self.on_link.invalidate();
         } else {
-            self.seal_gaps(now)?;
             self.routes.put_back(&mut self.requests)?;
             self.fence.audit(&mut self.requests)?;
             self.stale.fence = true;
@@ -327,7 +326,6 @@ impl Reconciler {
         let ahead = if std::mem::take(&mut self.stale.repair) { backoff::LONGEST } else { Span::default() };
         if self.device.take_need_of_audit() || now + ahead >= self.next_audit {
             self.next_audit = now + AUDIT_EVERY;
-            self.seal_gaps(now)?;
             self.routes.audit(now, &mut self.requests, false)?;
             self.fence.audit(&mut self.requests)?;
             self.stale.fence = true;
@@ -395,7 +393,6 @@ impl Reconciler {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.routes.sweep(now);
-            self.seal.screen.invalidate();
             self.facts.tunnel_ends = Some(self.outer.read(&self.config, &self.interfaces));
             (self.stale.fence, self.stale.memory) = (true, true);
         }
@@ -485,10 +482,7 @@ impl Reconciler {
         }
         let has_new_tables = has_new_fence && self.fence.tables() != self.steering.rules.intent.fenced;
         if std::mem::take(&mut self.stale.rules) || has_new_tables || now >= self.steering.due() {
-            while !self.mend_steering(now)? {
-                self.write_nftables(now, true)?;
-                self.stale.memory = true;
-            }
+            self.mend_steering(now)?;
             let is_unused = self.config.table != MAIN_TABLE && !self.steering.rules.consult_table();
             self.faults.unused_table = is_unused.then_some(self.config.table);
             self.stale.fence = true;
@@ -517,22 +511,12 @@ impl Reconciler {
         Ok(())
     }
 
-    /// Call it before routes are put back. The exit's route is a part of the seal's proof, so a socket that connected while
-    /// it was gone must be in doubt by then.
-    fn seal_gaps(&mut self, now: Time) -> io::Result<()> {
-        if !self.keeps_old_table && self.steering.find_gaps(&mut self.requests, &self.config)? {
-            (self.stale.rules, self.stale.memory) = (true, true);
-            self.write_nftables(now, true)?;
-        }
-        Ok(())
-    }
-
     /// The destinations for which the host looks in the configured table, or is about to.
     fn in_use(&self) -> BTreeSet<IpNet> {
         &self.steering.rules.in_use(&self.config) | &self.expected.in_use
     }
 
-    fn mend_steering(&mut self, now: Time) -> io::Result<bool> {
+    fn mend_steering(&mut self, now: Time) -> io::Result<()> {
         let Self { config, interfaces, routes, .. } = self;
         let facts = steering::Facts { config, interfaces, routes, device: self.device.index };
         self.steering.mend(now, &mut self.requests, facts, self.fence.tables())
@@ -578,10 +562,6 @@ impl Reconciler {
                     .networks(self.device.index, &self.faults.suspended)
                     .into_iter()
                     .collect(),
-                unguarded_lans: routes
-                    .hidden_lans(&in_use)
-                    .chain(self.expected.lans.iter().copied())
-                    .collect(),
                 ..Overlay::of(config, routes, &in_use, shared, announced, &self.memory)
             };
             let host = (&self.interfaces, self.device.index);
@@ -590,9 +570,8 @@ impl Reconciler {
             self.stale.fence |=
                 uplinks != self.seal.ways.uplinks && self.steering.exit().routes().next().is_some();
             let (seal, intent) = (&self.seal, &mut self.steering.rules.intent);
-            let needs = (seal.barriers.clone(), seal.has_room_for_lans, seal.sharing_tables());
-            if (&needs.0, needs.1, &needs.2) != (&intent.barriers, intent.notes_refusals, &intent.sharing) {
-                (intent.barriers, intent.notes_refusals, intent.sharing) = needs;
+            if (&seal.barriers, seal.has_room_for_lans) != (&intent.barriers, intent.notes_refusals) {
+                (intent.barriers, intent.notes_refusals) = (seal.barriers.clone(), seal.has_room_for_lans);
                 (self.stale.rules, self.stale.fence) = (true, true);
             }
             self.hairpins = self.hairpins();
@@ -620,10 +599,6 @@ impl Reconciler {
                 "beside the exit, a UDP server that is bound to no address answers no caller from outside",
             ),
             (
-                &self.seal.screen.table,
-                "overlay traffic may leak if both the firewall and the routes are flushed",
-            ),
-            (
                 &self.subnets.client_marks.table,
                 "this exit stays announced while any rule for a mark has a way out",
             ),
@@ -634,13 +609,8 @@ impl Reconciler {
             return self.write_nftables(now, true);
         }
         self.faults.unsealed = [0, 3, 4].into_iter().find_map(|it| self.nftables.fault(it)).map(Into::into);
-        let is_stamped = self.nftables.fault(6).is_none() && !self.nftables.host_offloads();
-        self.seal.screen.mend(&mut self.requests, &self.interfaces, is_stamped);
         self.steering.adjust_filters(&mut self.requests, self.nftables.fault(1).is_none());
-        let Self { config, interfaces, routes, .. } = self;
-        let facts = steering::Facts { config, interfaces, routes, device: self.device.index };
-        let written = [1, 5].map(|it| self.nftables.fault(it).is_none());
-        self.steering.mend_decoys(&mut self.requests, facts, &self.seal.ways.uplinks, written)
+        Ok(())
     }
 
     fn hairpins(&self) -> Table {
@@ -670,12 +640,9 @@ impl Reconciler {
             memory.backed = self.backing.prefixes().copied().collect();
             memory.rule_priorities = self.steering.rules.to_await();
             memory.returning.clone_from(&self.routes.returning);
-            memory.doubted.clone_from(&self.steering.doubted);
             memory.own_ways = OwnWays { ports: BTreeSet::new(), ..self.seal.ways.clone() };
             memory.covered.clone_from(&self.surroundings.covered);
             memory.in_use = if is_main { BTreeSet::new() } else { self.steering.rules.in_use(&self.config) };
-            memory.screened = self.seal.screen.for_next_boot();
-            memory.sharing_tables.clone_from(&self.steering.rules.intent.sharing);
             memory.once_routed.clone_from(&self.seal.once_routed);
             (self.facts.memory, self.facts.guards) =
                 (Some(memory.clone()), Some(self.routes.guards().collect()));

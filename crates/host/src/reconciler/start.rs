@@ -17,6 +17,7 @@ use crate::device::{Device, KNOWN_AFTER};
 use crate::fence::Fence;
 use crate::intent::{Facts, Faults, Host, Inheritance, Occasion, Tun};
 use crate::interfaces::{self, Interfaces};
+use crate::leftovers;
 use crate::memory::Memory;
 use crate::netlink::Netlink;
 use crate::routes::Routes;
@@ -93,12 +94,16 @@ impl Reconciler {
         Ok(Some(Facts { host: Some(it.host), faults: it.faults, ..Facts::default() }))
     }
 
-    /// Refuses the overlay's traffic until a daemon runs, and returns what is amiss. If one has run since the boot, its
+    /// Refuses the overlay's traffic until a daemon runs, and returns what is amiss if it has written anything. If one has run since the boot, its
     /// routes stay as they are, and only the nftables table is written.
     ///
     /// That is done even if one seems to run, since it may be stopping, or only its keeper may be left. A daemon that does
     /// run hears of the change, and puts its own table back.
-    pub fn guard(config: Arc<Config>, inheritance: Inheritance, occasion: Occasion) -> io::Result<Faults> {
+    pub fn guard(
+        config: Arc<Config>,
+        inheritance: Inheritance,
+        occasion: Occasion,
+    ) -> io::Result<Option<Faults>> {
         let (now, mut requests, mut interfaces) = (sys::now(), Netlink::open(0)?, Interfaces::default());
         interfaces.reload(&mut requests)?;
         let device = interfaces.by_name().remove(&config.device);
@@ -106,7 +111,7 @@ impl Reconciler {
         let has_guards = it.routes.guards().next().is_some();
         let has_run = device.is_some() || it.routes.lead_into_device();
         if occasion == Occasion::FailedStart && (has_run || !has_guards) {
-            return Ok(Faults::default());
+            return Ok(None);
         }
         it.routes.recall(now, &inheritance, &it.config.record().prefixes);
         // The host does not have its own addresses yet either.
@@ -124,7 +129,7 @@ impl Reconciler {
         if it.faults.unsealed.is_none() {
             it.expected.covered = covered;
         }
-        Ok(if has_run { it.faults } else { it.turn(now, true)?.faults })
+        Ok(Some(if has_run { it.faults } else { it.turn(now, true)?.faults }))
     }
 
     /// Reads back the routes that an earlier run left in the kernel.
@@ -137,13 +142,13 @@ impl Reconciler {
         inheritance: &Inheritance,
     ) -> io::Result<Self> {
         let mut it = Self::without_routes(now, config, requests, interfaces, device, inheritance)?;
+        leftovers::remove_outdated(&mut it.requests)?;
         it.routes.audit(now, &mut it.requests, true)?;
         it.device.add_new(now, it.routes.passed_over.clone());
         it.fence.audit(&mut it.requests)?;
         it.backing.inherit(now, it.fence.present_backing().chain(inheritance.memory.backed.iter().copied()));
         let has_guards = it.routes.guards().next().is_some();
-        it.steering = Steering::new(it.device.exists(), has_guards, inheritance.memory.doubted.clone());
-        it.steering.rules.intent.sharing.clone_from(&inheritance.memory.sharing_tables);
+        it.steering = Steering::new(it.device.exists(), has_guards);
         it.seal = Seal::recall(&it.config, &inheritance.memory);
         Ok(it)
     }

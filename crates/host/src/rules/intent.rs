@@ -5,22 +5,22 @@ use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
 
-use super::barriers::Barrier;
-use super::named::Named;
 use crate::exit::Exit;
 use crate::remotes::Outer;
 
 #[derive(Default)]
 pub struct Intent {
     pub exit: Exit,
-    pub named: Named,
-    /// The host's tables that may share a next hop, and with it the realm that the kernel has cached.
-    pub sharing: BTreeSet<u32>,
+    /// The interfaces that may have a default route, if an exit is in a table of the operator's.
+    pub uplinks: BTreeSet<String>,
+    /// The ranges of the ports that the kernel gives to no socket unasked.
+    pub server_ports: Vec<(u16, u16)>,
     /// At a boot, the exit's routes for which the operator's rule will come before all of ours, as it has no fixed priority.
     /// No answer could pass them by in `table`. So that has a hole for them, and our own rules lead to the sink instead.
     pub ahead: Vec<IpNet>,
-    pub barriers: Vec<Barrier>,
-    /// The seal needs [`super::message::Rule::noting_refusals`]. Any rule slows all of a host's lookups, so others do without.
+    /// The networks that may take any of the main table's routes but a default route.
+    pub barriers: Vec<IpNet>,
+    /// The seal needs [`super::message::Rule::to_guards`]. Any rule slows all of a host's lookups, so others do without.
     pub notes_refusals: bool,
     /// The sources that the kernel picks for what goes to the sink. An IP version that has no sink has none.
     pub sink_sources: Vec<IpAddr>,

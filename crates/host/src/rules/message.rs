@@ -3,6 +3,7 @@
 use std::io;
 
 use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
 use neap_packet::longest_default;
 use neap_sys::udp::MARK;
 use netlink_packet_route::route::RouteRealm;
@@ -20,11 +21,12 @@ pub const LATE: u32 = 2_000_000_000;
 
 /// The same, for the copies of the host's rules. Each copy has this priority plus that of its original.
 pub const COPIES: u32 = 2_100_000_000;
-/// The same, for the copy that [the gate](super::gate) jumps to.
-pub const GATED: u32 = 2_140_000_000;
 
 /// The kernel takes no range that has 0 or 65535. A lookup without ports is outside this one.
 pub const ANY_PORT: Option<(u16, u16)> = Some((1, u16::MAX - 1));
+
+/// The source and the destination of what a DHCP client sends to renew its lease.
+pub const DHCP_PORTS: [u16; 2] = [68, 67];
 
 /// The source realm of an IPv4 packet that is sent although its lookup has failed: see [`Rule::noting_refusals`].
 pub const REFUSED_REALM: u16 = 79;
@@ -42,19 +44,12 @@ impl Marks {
     pub const NONE: Self = Self::ours(0);
     /// The datagrams of the built-in tunnels.
     pub const TUNNELS: Self = Self::ours(MARK);
-    /// A connection that a caller outside the overlay began. It is routed as if there were no exit.
+    /// A connection that a caller outside the overlay began, or a call that the operator lets out. It is routed as if there were no exit.
     pub const OUTSIDE: Self = Self::ours(MARK + 1);
     /// The host's answers to a caller that came out of the overlay. They take the exit, whatever their source.
     pub const INSIDE: Self = Self::ours(MARK - 1);
     /// A packet for a lost prefix that has not been to the router yet: see [`crate::hairpin`].
     pub const HAIRPIN: Self = Self::ours(MARK + 2);
-    /// The seal's two questions to [the gate](super::gate). No packet keeps these.
-    pub const GATE_PROBE: Self = Self::ours(MARK + 3);
-    pub const ROUTE_PROBE: Self = Self::ours(MARK + 4);
-    /// A call from a port that a server might have. It is routed again, and this time not as an answer: see [`super::named`].
-    pub const CALL: Self = Self::ours(MARK + 5);
-    /// A packet that the seal has passed, and that had no mark at all: see [`crate::screen`].
-    pub const PASSED: Self = Self::ours(MARK + 6);
     /// [`Self::TUNNELS`] and [`Self::OUTSIDE`], which differ only in their last bit.
     pub const DIRECT: Self = Self { value: MARK, mask: Self::MASK - 1 };
 
@@ -108,19 +103,19 @@ impl Rule {
     }
 
     /// When a guard fails the lookup of an IPv4 socket that names an interface, the kernel takes the destination to be on
-    /// that link, and some routers answer for any address. No route is long enough for this rule, so only a failure ends
-    /// here. The packet then has the rule's realm, by which the seal tells it from one for a new LAN.
-    pub fn noting_refusals(table: u32) -> Self {
-        Self { longer_than: Some(32), realm: Some(RouteRealm::new(REFUSED_REALM, 0)), ..Self::lookup(table) }
+    /// that link, and some routers answer for any address. The packet then has the realm of the rule that found the guard,
+    /// by which the seal tells it from one for a new LAN. The rule must find no other way than into the overlay.
+    pub fn noting_refusals(self) -> Self {
+        Self { realm: Some(RouteRealm::new(REFUSED_REALM, 0)), ..self }
+    }
+
+    /// No route is long enough for this rule, so only the guards in the main table end a lookup here.
+    pub fn to_guards() -> Self {
+        Self { longer_than: Some(32), ..Self::lookup(MAIN_TABLE) }.local().noting_refusals()
     }
 
     pub fn jump(priority: u32) -> Self {
         Self { jump: Some(priority), ..Self::default() }
-    }
-
-    /// It does nothing, and so serves as the target of a jump.
-    pub fn nop() -> Self {
-        Self { action: Some(RuleAction::Nop), ..Self::default() }
     }
 
     pub fn refuse() -> Self {
@@ -149,22 +144,6 @@ impl Rule {
     pub fn is_selective(&self) -> bool {
         let Self { priority, table, jump, action, to, longer_than, realm, .. } = *self;
         *self != Self { priority, table, jump, action, to, longer_than, realm, ..Self::default() }
-    }
-
-    /// Whether it looks at the source, or at the interface that a socket is bound to.
-    pub fn follows_source(&self) -> bool {
-        self.from.is_some() || self.names_interface()
-    }
-
-    /// Whether only the kernel's own decision shows that a packet has rightly met this rule. The packet does not say which
-    /// user, protocol, ports or class its lookup had, nor whether that was the host's own.
-    pub fn needs_proof(&self) -> bool {
-        let from_device = self.from_device.clone().filter(|it| it == "lo");
-        Self { from_device, marks: Marks::default(), is_inverted: false, ..self.clone() }.is_selective()
-    }
-
-    pub fn names_interface(&self) -> bool {
-        self.more.iter().any(|it| matches!(it, RuleAttribute::OifName(_)))
     }
 }
 

@@ -6,16 +6,12 @@
 //! another daemon's routes.
 //!
 //! The rest stand [just before that rule](early), or [before an operator's rule for an IPv6 source](sources).
-//! On an exit's client a [gate] leads to a copy of them all.
 //!
 //! [`plan`] decides which rules there should be. This file reads the kernel's, and replaces them.
 
-mod barriers;
 mod early;
-mod gate;
 mod intent;
 mod message;
-mod named;
 mod plan;
 mod selectors;
 mod sources;
@@ -32,19 +28,15 @@ use neap_core::Time;
 use neap_packet::is_default;
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
-pub use self::barriers::Barrier;
 use self::early::Early;
-pub use self::gate::REALM;
 pub use self::intent::Intent;
-use self::message::{Found, GATED, PRIORITY, Rule, dump, write};
-pub use self::message::{Marks, REFUSED_REALM};
-pub use self::named::VXLAN_PORTS;
-pub use self::selectors::Selector;
+pub use self::message::{DHCP_PORTS, Marks, REFUSED_REALM};
+use self::message::{Found, LATE, PRIORITY, Rule, dump, write};
 pub use self::sources::cover;
 use super::backoff::Backoff;
 use super::mirror::LOCAL_TABLE;
 use super::netlink::Netlink;
-use super::nftables::Version;
+use super::nftables::{self, Version};
 use super::route_message::FAMILIES;
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
@@ -60,15 +52,12 @@ struct Family {
     consulted: Option<bool>,
     /// How many rules of ours there should be.
     installed: usize,
-    /// There is a rule that is neither ours nor the kernel's.
-    has_others: bool,
     /// A rule that is not ours looks at the source.
     by_source: bool,
-    /// One looks at the user, the interface or the ports, which a kernel may forget when nftables has a packet routed again.
-    by_socket: bool,
     /// What the rules that are not ours ask of a mark.
     marks: BTreeSet<Marks>,
-    selectors: Vec<Selector>,
+    /// See [`selectors`].
+    selected: Vec<nftables::Rule>,
 }
 
 /// All our rules of one IP version, and those that are to take their place.
@@ -76,33 +65,6 @@ pub struct Replacement {
     family: AddressFamily,
     ours: Vec<Rule>,
     wanted: Vec<Rule>,
-}
-
-impl Replacement {
-    /// A gate that is right is left alone. A new one would hide that another program has deleted it meanwhile.
-    fn new(family: AddressFamily, mut ours: Vec<Rule>, mut wanted: Vec<Rule>, found: &[Found]) -> Self {
-        let gates =
-            |rules: &[Rule]| Vec::from_iter(rules.iter().filter(|it| is_gate(it)).map(|it| it.priority));
-        let place = gates(&wanted);
-        let at_gate = found.iter().filter(|it| place == [it.rule.priority]);
-        let mut behind = at_gate.skip_while(|it| !it.ours);
-        if gates(&ours) == place
-            && behind.next().is_some_and(|it| is_gate(&it.rule))
-            && behind.all(|it| it.ours)
-        {
-            [&mut ours, &mut wanted].into_iter().for_each(|rules| rules.retain(|it| !is_gate(it)));
-        }
-        Self { family, ours, wanted }
-    }
-
-    pub fn moves_gate_of(&self, route: IpNet) -> bool {
-        let has_gate = |rules: &[Rule]| rules.iter().any(is_gate);
-        self.family == crate::netlink::family(route) && has_gate(&self.ours) && has_gate(&self.wanted)
-    }
-}
-
-fn is_gate(rule: &Rule) -> bool {
-    rule.jump == Some(GATED)
 }
 
 #[derive(Default)]
@@ -118,8 +80,6 @@ pub struct Rules {
     pub awaited_for: BTreeSet<IpNet>,
     /// Another rule without a fixed priority may lead to a default route, and would take what a hole in `table` lets by.
     has_rival: [bool; 2],
-    /// nftables marks the calls that the rules take for answers.
-    pub has_marks: bool,
     has_read: bool,
     stale: bool,
     next_mend: Time,
@@ -168,20 +128,6 @@ impl Rules {
         self.families.each_ref().map(|it| it.marks.clone())
     }
 
-    /// Whether an IPv4 packet that is routed again surely takes the same route.
-    pub fn can_route_again(&self) -> bool {
-        let [ipv4, _] = &self.families;
-        // The seal's mark must not lead it into a rule of the operator's before the gate.
-        let meets = |it: &Marks, mark: u32| (mark ^ it.value) & it.mask & Marks::MASK == 0;
-        !ipv4.by_socket && ipv4.marks.iter().all(|it| meets(it, Marks::GATE_PROBE.value) == meets(it, 0))
-    }
-
-    /// Whether an IPv6 call that is routed again surely takes the exit, unless it has a route of its own.
-    pub fn can_route_ipv6_again(&self) -> bool {
-        let [_, ipv6] = &self.families;
-        !ipv6.has_others && self.intent.outer.iter().all(|it| it.remote.is_ipv4())
-    }
-
     /// What the next boot is to have as [`Self::awaited`].
     pub fn to_await(&self) -> [Option<u32>; 2] {
         [0, 1].map(|version| {
@@ -189,8 +135,10 @@ impl Rules {
         })
     }
 
-    pub fn selectors(&self) -> impl Iterator<Item = &Selector> {
-        self.families.iter().flat_map(|it| &it.selectors)
+    /// The conditions of the packets that the operator's rules select for `table`.
+    pub fn selected(&self) -> impl Iterator<Item = (Version, nftables::Rule)> {
+        let families = Version::BOTH.into_iter().zip(&self.families);
+        families.flat_map(|(version, it)| it.selected.iter().map(move |rule| (version, rule.clone())))
     }
 
     /// Whether a rule looks in the configured table, and none of a family has been lost.
@@ -211,12 +159,9 @@ impl Rules {
         for ((family, state), found) in FAMILIES.into_iter().zip(&mut self.families).zip(&found) {
             state.follow(family, config.table, found);
         }
-        self.intent.named.spares_any_port = self.has_marks && self.can_route_ipv6_again();
-        // The last run's stay until the seal has been worked out.
+        // The last run's stays until the seal has been worked out.
         if !std::mem::replace(&mut self.has_read, true) {
-            self.intent.barriers = found.iter().flat_map(|it| Barrier::read(it)).collect();
-            self.intent.notes_refusals =
-                found[0].iter().any(|it| it.is(&Rule::noting_refusals(MAIN_TABLE).local()));
+            self.intent.notes_refusals = found[0].iter().any(|it| it.is(&Rule::to_guards()));
         }
         self.priorities = found.each_ref().map(|it| Some(Early::find(config, it)?.operators_priority()));
         self.has_rival = found.each_ref().map(|all| {
@@ -246,7 +191,7 @@ impl Rules {
                 self.next_mend = self.backoff.repair_at(now);
             }
             if !are_in_place(&wanted, found) {
-                changes.push(Replacement::new(family, ours, wanted, found));
+                changes.push(Replacement { family, ours, wanted });
             }
         }
         Ok(changes)
@@ -265,24 +210,18 @@ impl Rules {
         }
     }
 
-    /// Returns false if another program has deleted the gate since [`Self::plan`].
-    pub fn apply(&mut self, netlink: &mut Netlink, changes: Vec<Replacement>) -> io::Result<bool> {
-        let mut had_gate = true;
+    pub fn apply(&mut self, netlink: &mut Netlink, changes: Vec<Replacement>) -> io::Result<()> {
         for Replacement { family, mut ours, mut wanted } in changes {
-            // A gate must never lead to half a copy.
+            // The rules that a jump leads to are made first and deleted last.
             for rules in [&mut ours, &mut wanted] {
-                rules.sort_by_key(|it| it.priority < Some(GATED));
+                rules.sort_by_key(|it| it.priority < Some(LATE));
             }
             // The new ones go behind the old, which then go from the last to the first. So at each moment a packet is
             // treated as by all the old or all the new. A deletion takes the first rule that has all that it names, so
             // no rule may stand behind one that only adds a condition to it.
             let failure =
                 netlink.change_all(wanted.iter().map(|rule| Message::NewRule(write(family, rule))))?;
-            for run in ours.chunk_by(|a, b| is_gate(a) == is_gate(b)).rev() {
-                let missing =
-                    netlink.change_all(run.iter().rev().map(|rule| Message::DelRule(write(family, rule))))?;
-                had_gate &= missing.is_none() || !is_gate(&run[0]);
-            }
+            netlink.change_all(ours.iter().rev().map(|rule| Message::DelRule(write(family, rule))))?;
             let failure = failure.filter(|error| {
                 family == AddressFamily::Inet || error.raw_os_error() != Some(libc::EAFNOSUPPORT)
             });
@@ -290,7 +229,7 @@ impl Rules {
                 tracing::error!("overlay traffic may take the default route: cannot add a rule: {error}");
             }
         }
-        Ok(had_gate)
+        Ok(())
     }
 }
 
@@ -306,13 +245,8 @@ impl Family {
     fn follow(&mut self, family: AddressFamily, table: u32, found: &[Found]) {
         let theirs = || found.iter().filter(|it| !it.ours).map(|it| &it.rule);
         let version = if family == AddressFamily::Inet { Version::V4 } else { Version::V6 };
-        self.selectors = selectors::read(version, table, found);
-        self.has_others =
-            found.iter().any(|it| !it.ours && ![0, PRIORITY + 1, PRIORITY + 2].contains(&it.priority));
+        self.selected = selectors::read(version, table, found);
         self.by_source = theirs().any(|it| it.from.is_some());
-        self.by_socket = theirs().any(|it| {
-            !it.more.is_empty() || it.source_ports.or(it.destination_ports).is_some() || it.protocol.is_some()
-        });
         self.marks = theirs().map(|it| it.marks).filter(|it| it.mask != 0).collect();
         if table == MAIN_TABLE {
             return;
@@ -345,10 +279,30 @@ impl Family {
     }
 }
 
-/// Whether the kernel's rules lead a socket that has no source to the exit's own table.
-/// `are_inherited` says that an earlier run wrote them.
-pub fn lead_to_exit(netlink: &mut Netlink, version: Version, are_inherited: bool) -> io::Result<bool> {
-    Ok(gate::holds(&dump(netlink, version.pick(FAMILIES[0], FAMILIES[1]))?, are_inherited))
+/// The priority and the table of each rule of the host's that is tried before an exit, and is not for our marks.
+pub fn rivals(netlink: &mut Netlink, family: AddressFamily, config: &Config) -> io::Result<Vec<(u32, u32)>> {
+    let found = dump(netlink, family)?;
+    let exit = match config.table {
+        MAIN_TABLE => Some(PRIORITY),
+        _ => Early::find(config, &found).map(|it| it.operators_priority()),
+    };
+    let is_rival = |Found { rule, priority, ours }: &Found| {
+        let is_marked = rule.marks.value & Marks::DIRECT.mask == Marks::DIRECT.value;
+        !ours && Some(*priority) <= exit && rule.longer_than.is_none() && !is_marked
+    };
+    let lookups = found.into_iter().filter(is_rival).map(|it| (it.priority, it.rule.table));
+    Ok(lookups
+        .filter(|it| ![0, LOCAL_TABLE].contains(&it.1) && (it.1 == MAIN_TABLE || it.1 != config.table))
+        .collect())
+}
+
+/// Whether the rules are those of an exit's client of release 0.4.1, which alone has such priorities.
+pub fn has_gate(netlink: &mut Netlink) -> bool {
+    FAMILIES
+        .into_iter()
+        .flat_map(|it| dump(netlink, it))
+        .flatten()
+        .any(|it| it.ours && it.priority == 2_140_000_000)
 }
 
 /// What the host's rules may do with what comes out of the overlay.

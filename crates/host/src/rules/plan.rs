@@ -9,8 +9,8 @@ use netlink_packet_route::{AddressFamily, IpProtocol};
 use super::early::Early;
 use super::intent::Intent;
 use super::message::{Found, Marks, PRIORITY, Rule};
+use super::sources;
 use super::to_exit::ToExit;
-use super::{gate, sources};
 use crate::netlink;
 use crate::prefix::{EVERYTHING, without};
 use crate::remotes::{Outer, Wrapping};
@@ -37,7 +37,7 @@ impl Intent {
                 source_ports: Some(ports),
                 ..answer.clone()
             };
-            bypass.extend(self.named.server_ports.iter().map(from));
+            bypass.extend(self.server_ports.iter().map(from));
         }
         bypass.extend(to_far_ends(&self.outer, family));
         let mut rules = Vec::new();
@@ -52,21 +52,18 @@ impl Intent {
         }
         rules.extend(bypass);
         rules.extend(self.last(family, config, stand_ins, to_exit.as_ref(), found));
-        let holes = |routes: BTreeSet<IpNet>| {
-            let holes = self.exit.holes.iter().map(|it| it.1).chain(without(&EVERYTHING.into(), &routes));
-            IpNet::aggregate(&holes.filter(of_family).collect())
-        };
-        if config.table == MAIN_TABLE && self.exit.routes().any(|it| of_family(&it)) {
-            gate::add(&mut rules, family, &holes(self.exit.routes().collect()), self, found);
-        }
         if self.ahead.iter().any(of_family) {
-            let mut rest = Vec::from_iter(gate::backstop(&holes(self.ahead.iter().copied().collect())));
-            // An IPv6 server that names an interface needs the main table's route.
-            let refusal = rest.pop().filter(|_| family == AddressFamily::Inet);
+            let others = without(&EVERYTHING.into(), &self.ahead.iter().copied().collect());
+            let holes = self.exit.holes.iter().map(|it| it.1).chain(others).filter(of_family);
+            let to_hole = |to: IpNet| Rule {
+                to: Some(to).filter(|it| it.prefix_len() > 0),
+                ..Rule::jump(PRIORITY + 1)
+            };
             rules.push(Rule::specific(MAIN_TABLE, family));
-            rules.extend(
-                rest.into_iter().chain([Rule::lookup(tables::EXIT).unless(Marks::DIRECT)]).chain(refusal),
-            );
+            rules.extend(IpNet::aggregate(&holes.collect()).into_iter().map(to_hole));
+            rules.push(Rule::lookup(tables::EXIT).unless(Marks::DIRECT));
+            // An IPv6 server that names an interface needs the main table's route.
+            rules.extend((family == AddressFamily::Inet).then(|| Rule::refuse().unless(Marks::DIRECT)));
         }
         rules.sort_by_key(|rule| (rule.priority.is_none(), rule.priority));
         rules
@@ -90,10 +87,8 @@ impl Intent {
         let own_table = to_exit.filter(|_| config.table == MAIN_TABLE);
         let has_guards = config.table == MAIN_TABLE && family == AddressFamily::Inet;
         let is_needed = self.notes_refusals || own_table.is_some();
-        rules.extend((has_guards && is_needed).then(|| Rule::noting_refusals(MAIN_TABLE).local()));
+        rules.extend((has_guards && is_needed).then(Rule::to_guards));
         rules.extend(own_table.into_iter().flat_map(ToExit::to_sieves));
-        let (first_barriers, last_barriers) = self.barriers(family, config, found);
-        rules.extend(first_barriers);
         let backing = self.fenced.get(&tables::BACKING).copied().map(Rule::lookup);
         let is_for_all = own_table.is_some() || !stand_ins.is_empty() || backing.is_some();
         rules.extend(is_for_all.then(|| specific(MAIN_TABLE)));
@@ -111,29 +106,15 @@ impl Intent {
                 (_, None) => rules.push(Rule { to, ..specific(config.table) }),
             }
         }
-        rules.extend(last_barriers);
+        // A routed network may have its way in a table that the host tries after the main one.
+        let usual = [0, MAIN_TABLE, libc::RT_TABLE_DEFAULT.into()];
+        let has_later_table =
+            found.iter().any(|it| !it.ours && it.priority > PRIORITY && !usual.contains(&it.rule.table));
+        for &to in self.barriers.iter().filter(|&&it| netlink::family(it) == family && !has_later_table) {
+            rules.extend([specific(MAIN_TABLE), Rule::refuse()].map(|it| Rule { to: Some(to), ..it }));
+        }
         rules.extend(own_table.into_iter().flat_map(ToExit::to_own_table));
         rules
-    }
-
-    /// The barriers that stand in for guards in the main table, and so come before its wider routes. Then the others, which
-    /// only keep packets from its default route.
-    fn barriers(&self, family: AddressFamily, config: &Config, found: &[Found]) -> (Vec<Rule>, Vec<Rule>) {
-        // A routed network may have its way in a table that the host tries after the main one.
-        let has_later_table = found.iter().any(|it| {
-            !it.ours
-                && it.priority > PRIORITY
-                && ![0, MAIN_TABLE, libc::RT_TABLE_DEFAULT.into()].contains(&it.rule.table)
-        });
-        let (mut first, mut last) = (Vec::new(), Vec::new());
-        for barrier in self.barriers.iter().filter(|it| netlink::family(it.to) == family) {
-            match barrier.lan {
-                Some(_) if config.table == MAIN_TABLE => first.extend(barrier.rules(&config.device)),
-                None if has_later_table => {}
-                _ => last.extend(barrier.rules(&config.device)),
-            }
-        }
-        (first, last)
     }
 }
 

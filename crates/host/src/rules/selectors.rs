@@ -1,4 +1,5 @@
-//! The operator's policy rules as nftables conditions, so that the seal knows what they send to an exit or past it.
+//! The operator's rules that lead only some traffic to a `table` of theirs, as nftables conditions. The seal then knows
+//! which traffic belongs to an exit there. No rule lets a packet pass the seal.
 
 use neap_config::MAIN_TABLE;
 use netlink_packet_route::rule::RuleAttribute;
@@ -6,43 +7,21 @@ use netlink_packet_route::rule::RuleAttribute;
 use super::message::{Found, PRIORITY, Rule};
 use crate::nftables::{self, Field, Version};
 
-/// Some of the packets that one of the operator's rules is for.
-#[derive(Clone, PartialEq)]
-pub struct Selector {
-    pub version: Version,
-    pub condition: nftables::Rule,
-    /// The table that they look in.
-    pub table: u32,
-    /// A packet may meet the condition only because the exit's rules or routes were gone when it got its source.
-    pub follows_source: bool,
-}
-
-/// The rules that come before the exit in `table`, and those that lead only some traffic to it.
-pub fn read(version: Version, table: u32, found: &[Found]) -> Vec<Selector> {
-    let theirs =
-        || found.iter().filter(|it| !it.ours && it.priority <= PRIORITY && it.rule.longer_than.is_none());
-    let is_for_exit = |it: &Found| table != MAIN_TABLE && it.rule.table == table;
-    let is_last = |it: &Found| is_for_exit(it) && !it.rule.is_selective() && it.rule.to.is_none();
-    let end = theirs().rfind(|it| is_for_exit(it)).map_or(PRIORITY, |it| it.priority);
-    let mut selectors = Vec::new();
-    for Found { rule, .. } in theirs().take_while(|it| it.priority <= end && !is_last(it)) {
-        let behind =
-            found.iter().filter(|it| !it.ours && rule.jump > Some(end) && rule.jump <= Some(it.priority));
-        let Some(parts) = parts(version, rule) else { continue };
-        let start = nftables::Rule::new().version(version);
-        let alternatives: Vec<_> = match rule.is_inverted {
-            true => parts.into_iter().flat_map(|it| it.failed).map(|it| start.clone().and(it)).collect(),
-            false => parts.into_iter().fold(vec![start], |all, part| {
+/// A packet meets one of the rules if it meets any of these conditions.
+pub fn read(version: Version, table: u32, found: &[Found]) -> Vec<nftables::Rule> {
+    let theirs = found.iter().filter(|it| !it.ours && it.priority <= PRIORITY).map(|it| &it.rule);
+    let selective = theirs.filter(|it| it.table == table && it.longer_than.is_none() && it.is_selective());
+    let start = nftables::Rule::new().version(version);
+    let conditions = |rule: &Rule| {
+        let parts = parts(version, rule)?.into_iter();
+        Some(match rule.is_inverted {
+            true => parts.flat_map(|it| it.failed).map(|it| start.clone().and(it)).collect(),
+            false => parts.fold(vec![start.clone()], |all, part| {
                 all.iter().flat_map(|rest| part.met.iter().map(|it| rest.clone().and(it.clone()))).collect()
             }),
-        };
-        for table in behind.map(|it| it.rule.table).chain([rule.table]) {
-            let selector =
-                |condition| Selector { version, condition, table, follows_source: rule.follows_source() };
-            selectors.extend(alternatives.iter().cloned().map(selector));
-        }
-    }
-    selectors
+        })
+    };
+    selective.filter(|_| table != MAIN_TABLE).filter_map(conditions).flatten().collect()
 }
 
 /// One thing that a rule asks, as the conditions of the packets that meet it and of those that fail it.

@@ -5,7 +5,6 @@ use std::net::IpAddr;
 use std::net::SocketAddr;
 
 use netlink_packet_route::IpProtocol;
-use netlink_packet_route::rule::RuleAction;
 
 use super::message::{COPIES, read};
 use super::*;
@@ -107,7 +106,7 @@ impl Host {
                 && has(rule.source_ports, packet.source_port)
                 && has(rule.destination_ports, 443)
                 && packet.mark & rule.marks.mask == rule.marks.value;
-            if *priority < next || matches == rule.is_inverted || rule.action == Some(RuleAction::Nop) {
+            if *priority < next || matches == rule.is_inverted {
                 continue;
             } else if rule.action.is_some() {
                 return "refused";
@@ -181,7 +180,7 @@ fn without_marks_a_listening_port_answers_and_no_call_of_an_announced_address_le
 }
 
 #[test]
-fn a_call_from_an_outside_address_goes_direct_and_over_ipv6_only_beside_the_sink() {
+fn an_outside_address_is_routed_past_the_exit_and_over_ipv6_only_beside_the_sink() {
     for version in [0, 1] {
         let mut host = Host::new(version, MAIN_TABLE, Vec::new());
         assert_eq!(host.way(host.between(OUTSIDE, INTERNET)), "uplink");
@@ -243,22 +242,4 @@ fn a_cover_is_short_and_holds_every_prefix() {
     let cover = cover(many.iter().copied());
     assert!(cover.len() <= 64 && many.iter().all(|it| cover.iter().any(|around| around.contains(it))));
     assert!(cover.iter().all(|it| it.prefix_len() >= 32), "{cover:?}");
-}
-
-#[test]
-fn a_rewrite_does_not_hide_that_the_gate_was_deleted_just_before_it() {
-    if !crate::nftables::tests::is_isolated() {
-        return;
-    }
-    let config = Config::parse("neap.toml".as_ref(), "name = 'a'\nid = 1\naddresses = ['10.9.0.1']").unwrap();
-    let (netlink, mut rules) = (&mut Netlink::open(0).unwrap(), Rules::default());
-    rules.intent = Host::new(0, MAIN_TABLE, Vec::new()).intent;
-    for (meanwhile, is_whole) in [("true", true), ("true", true), ("ip rule delete goto 2140000000", false)] {
-        rules.intent.exit.addresses.push([30, 0, 2, rules.intent.exit.addresses.len() as u8].into());
-        let changes = rules.plan(Time(0), netlink, &config, std::iter::empty()).unwrap();
-        crate::nftables::tests::sh(meanwhile);
-        rules.apply(netlink, changes).unwrap();
-        assert_eq!(lead_to_exit(netlink, Version::V4, false).unwrap(), is_whole);
-        assert_eq!(rules.plan(Time(0), netlink, &config, std::iter::empty()).unwrap().is_empty(), is_whole);
-    }
 }

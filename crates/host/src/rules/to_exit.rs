@@ -1,17 +1,18 @@
 //! The rules that lead to an [exit](crate::exit), and those that pass it by.
 //!
-//! Marks decide first. The rules for sources need no nftables, and so keep the host reachable without it.
+//! Marks decide first. The rules for sources need no nftables, and so keep the host reachable without it. They
+//! route calls from those sources too, which [the seal](crate::seal) then refuses.
 
 use std::net::IpAddr;
 
 use neap_config::{Config, MAIN_TABLE};
 use neap_packet::is_default;
+use netlink_packet_route::rule::RuleAttribute;
 use netlink_packet_route::{AddressFamily, IpProtocol};
 
 use super::early::Early;
 use super::intent::Intent;
-use super::message::{ANY_PORT, Marks, PRIORITY, Rule};
-use super::named;
+use super::message::{DHCP_PORTS, Marks, PRIORITY, Rule};
 use crate::netlink;
 use crate::tables;
 
@@ -53,24 +54,16 @@ impl<'a> ToExit<'a> {
 
     /// These decide on what the main table has only a default route for.
     pub fn to_own_table(&self) -> Vec<Rule> {
-        let exit = Rule::lookup(tables::EXIT);
+        let (exit, is_ipv4) = (Rule::lookup(tables::EXIT), self.family == AddressFamily::Inet);
         let mut rules: Vec<_> = self.refusal().chain([exit.clone().only(Marks::INSIDE)]).collect();
-        let outside = || self.addresses().filter(|it| !self.intent.exit.announced.contains(it));
-        let outside = || outside().map(from).map(by_main_table);
-        // For IPv6 only TCP with a port passes the exit by, and what has no ports, as a reverse-path filter's lookup.
-        let is_ipv6 = self.family == AddressFamily::Inet6;
-        let tcp = |rule| Rule { protocol: Some(IpProtocol::Tcp), source_ports: ANY_PORT, ..rule };
-        rules.extend(outside().map(|rule| if is_ipv6 { tcp(rule) } else { rule }));
-        let announced = self.intent.exit.announced(self.family);
-        rules.extend(self.services().chain(self.tunnels(announced)).map(by_main_table));
-        rules.extend((!is_ipv6).then(named::dhcp).map(by_main_table));
-        if is_ipv6 {
-            let unmarked = exit.clone().only(Marks::NONE);
-            rules.push(Rule { destination_ports: ANY_PORT, ..unmarked.clone() });
-            rules.push(Rule { source_ports: ANY_PORT, ..unmarked });
-            rules.extend(outside().map(|rule| rule.local().only(Marks::NONE)));
-        }
-        rules.push(exit.unless(Marks::DIRECT));
+        let outside = self.addresses().filter(|it| !self.intent.exit.announced.contains(it)).map(from);
+        let tunnels = self.tunnels(self.intent.exit.announced(self.family));
+        let [source_ports, destination_ports] = DHCP_PORTS.map(|it| Some((it, it)));
+        let dhcp =
+            Rule { protocol: Some(IpProtocol::Udp), source_ports, destination_ports, ..Rule::default() };
+        let past = outside.chain(self.services()).chain(tunnels).chain(is_ipv4.then(|| dhcp.local()));
+        rules.extend(past.map(by_main_table));
+        rules.push(if is_ipv4 { exit.noting_refusals() } else { exit }.unless(Marks::DIRECT));
         rules
     }
 
@@ -81,8 +74,10 @@ impl<'a> ToExit<'a> {
         let mut rules: Vec<_> = self.refusal().chain(early.jumps(tunnels)).collect();
         if self.intent.exit.routes().any(|it| netlink::family(it) == self.family) {
             // For an IPv4 socket that names an interface, the exit's guard would end the lookup in the copy below.
-            let named = self.intent.named.interfaces.iter().filter(|_| self.family == AddressFamily::Inet);
-            rules.extend(early.jumps(named.map(|it| named::on(it, Rule::default()).only(Marks::OUTSIDE))));
+            let named = self.intent.uplinks.iter().filter(|_| self.family == AddressFamily::Inet);
+            let on =
+                |name: &String| Rule { more: vec![RuleAttribute::OifName(name.clone())], ..Rule::default() };
+            rules.extend(early.jumps(named.map(|it| on(it).only(Marks::OUTSIDE))));
             let services = self.services().map(|it| it.only(Marks::NONE));
             rules.extend(early.without_exit(
                 self.family,

@@ -4,7 +4,6 @@
 //! The guard routes say the same to the kernel's routing, and give senders an error. But a rule, a source address or a
 //! lost route can lead a packet past them, and nothing leads past the seal. Either one holds without the other.
 
-mod barriers;
 mod exit;
 mod host_routes;
 mod inbound;
@@ -26,7 +25,7 @@ use neap_packet::is_default;
 use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
-pub use self::exit::{ExitTraffic, inherited_doubts};
+pub use self::exit::ExitTraffic;
 use self::host_routes::HostRoutes;
 use self::inbound::Inbound;
 use self::policy::HostRoute;
@@ -35,11 +34,9 @@ use super::interfaces::Interfaces;
 use super::mirror::Route;
 use super::netlink::Netlink;
 use super::nftables::Table;
-use super::prefix::{EVERYTHING, outwards, without};
+use super::prefix::{EVERYTHING, outwards};
 use super::routes::{Routes, Standing};
 use crate::memory::{Memory, OwnWays, Way};
-use crate::rules::Barrier;
-use crate::screen::{self, Screen};
 
 /// The chains that count what the seal drops.
 pub const STOPS: [&str; 3] = [table::STOP, exit::STOP, inbound::STOP];
@@ -55,7 +52,8 @@ static HAS_IPSEC: LazyLock<bool> = LazyLock::new(|| Path::new("/proc/sys/net/ipv
 pub struct Seal {
     host_routes: HostRoutes,
     pub ways: OwnWays,
-    pub barriers: Vec<Barrier>,
+    /// See [`Overlay::barriers`].
+    pub barriers: Vec<IpNet>,
     /// A new IPv4 LAN could lie inside a sealed prefix.
     pub has_room_for_lans: bool,
     pub table: Table,
@@ -64,7 +62,6 @@ pub struct Seal {
     pub exit_table: Table,
     /// So is this, which is for what comes out of the overlay.
     pub inbound_table: Table,
-    pub screen: Screen,
     translates: bool,
     /// See [`inbound::add_routed`].
     pub once_routed: Vec<IpNet>,
@@ -123,21 +120,11 @@ impl Seal {
         let is_whole = memory.once_routed != EVERYTHING;
         let once_routed = if is_whole { memory.once_routed.clone() } else { Vec::new() };
         let knows_history = is_whole && (config.state_dir.is_some() || !inbound::had_routed_networks());
-        let mut screen = Screen::default();
-        screen.own_qdiscs.extend(memory.screened.keys().cloned());
-        Self { once_routed, knows_history, screen, ..Self::default() }
+        Self { once_routed, knows_history, ..Self::default() }
     }
 
     pub fn host_routes(&self) -> impl Iterator<Item = &Route> {
         self.host_routes.routes()
-    }
-
-    /// The tables whose IPv4 default routes have next-hop objects, if there are several. Groups of those can share a member.
-    pub fn sharing_tables(&self) -> BTreeSet<u32> {
-        let defaults = self.host_routes().filter(|it| is_default(it.prefix) && it.prefix.addr().is_ipv4());
-        let tables =
-            BTreeSet::from_iter(defaults.filter(|it| it.next_hop_object.is_some()).map(|it| it.table));
-        if tables.len() > 1 { tables } else { BTreeSet::new() }
     }
 
     /// Says that the host's interfaces may have changed.
@@ -239,8 +226,7 @@ impl Seal {
             }
         }
         self.ways.extend(&expected.own_ways);
-        let routed = self.ways.routes.iter().filter(|it| it.gateway.is_some());
-        self.barriers = overlay.barriers(routed.map(|it| it.network));
+        self.barriers = overlay.barriers(&self.ways);
         self.has_room_for_lans = overlay.sealed.iter().any(|it| it.addr().is_ipv4() && it.prefix_len() < 32);
         let has_ipsec = *HAS_IPSEC;
         self.table = table::table(&config.device, &overlay, &self.ways, has_ipsec);
@@ -275,23 +261,10 @@ impl Seal {
         };
         self.inbound_table = inbound.table();
         let routes = self.host_routes.routes().take_while(|_| !self.exit.destinations.is_empty());
-        let routes = routes.filter_map(|it| Some((it.table, it.prefix, interfaces.name(it.interface?)?)));
-        let routes = Vec::from_iter(routes);
+        let routes = routes.filter(|it| !is_default(it.prefix));
+        let routes =
+            Vec::from_iter(routes.filter_map(|it| Some((it.prefix, interfaces.name(it.interface?)?))));
         self.exit_table = self.exit.table(&config.device, &routes, &self.ways);
-        self.screen.plan(screen::Needs {
-            sealed: without(&overlay.sealed, &overlay.via_default),
-            exit,
-            own: config
-                .addresses
-                .iter()
-                .map(|it| it.addr().into())
-                .chain(overlay.announced.iter().copied())
-                .collect(),
-            ways: &self.ways,
-            past_exit: routes.iter().filter(|it| !is_default(it.1)).map(|it| (it.1, it.2)).collect(),
-            interfaces,
-            expected: &expected.screened,
-        });
         self.reviewed = Some(overlay);
         self.rest(now, spent + (sys::thread_time() - began));
         Ok(())

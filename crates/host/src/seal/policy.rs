@@ -10,6 +10,9 @@ use crate::memory::{OwnRoute, OwnWays};
 use crate::prefix::{outwards, within, without};
 use crate::remotes::Outer;
 
+/// Each takes two rules, and the kernel tries those in turn. The widest of each IP version count.
+const MAX_BARRIERS: usize = 16;
+
 /// What the daemon wants kept off the host's other routes. No default route is among these prefixes.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Overlay {
@@ -24,8 +27,6 @@ pub struct Overlay {
     pub via_default: BTreeSet<IpNet>,
     /// The networks on the host's interfaces.
     pub attached: BTreeSet<IpNet>,
-    /// The LANs in which no guard route holds, should the host lack them.
-    pub unguarded_lans: BTreeSet<IpNet>,
     /// The addresses of encrypted peers.
     pub peers: BTreeSet<IpAddr>,
     /// The announced networks that are in `announce_table`, or that the host has had another way to than by its default gateway.
@@ -116,6 +117,27 @@ impl Overlay {
             ways.routes.extend(networks.into_iter().filter(|&network| self.overlaps(network)).map(own));
         }
         ways
+    }
+
+    /// The sealed addresses that the host reaches by a router. The seal lets them go to a new router too, which it cannot
+    /// tell from a new default gateway. So rules keep them off the default route, should their guards be flushed.
+    pub fn barriers(&self, ways: &OwnWays) -> Vec<IpNet> {
+        let routed = ways.routes.iter().filter(|it| it.gateway.is_some()).map(|it| it.network);
+        let sealed_part = |network| {
+            let closest =
+                outwards(network).find(|it| self.sealed.contains(it) || self.via_default.contains(it));
+            let whole = closest.filter(|it| !self.via_default.contains(it)).map(|_| network);
+            IpNet::aggregate(&without(
+                &within(&self.sealed, network).chain(whole).collect(),
+                &self.via_default,
+            ))
+        };
+        let mut all = Vec::from_iter(IpNet::aggregate(&routed.collect()).into_iter().flat_map(sealed_part));
+        // A tunnel may take a default route to its peer.
+        all.retain(|it| self.peers.range(it.network()..=it.broadcast()).next().is_none());
+        all.sort_by_key(IpNet::prefix_len);
+        let (v4, v6): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.addr().is_ipv4());
+        [v4, v6].into_iter().flat_map(|it| it.into_iter().take(MAX_BARRIERS)).collect()
     }
 
     /// What of the host's own networks does not lie behind the default gateway, given the routes that lead elsewhere now.

@@ -8,13 +8,15 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 
-use super::{decoys, sink, untracked};
-use crate::nftables::{Chain, Field, Hook, REPLY, Rule, STATUS_DNAT, Set, Table, Version};
+use super::{sink, untracked};
+use crate::nftables::{Chain, Field, Hook, ORIGINAL, REPLY, Rule, STATUS_DNAT, Set, Table, Version};
 use crate::rules::Marks;
 
 /// The conntrack labels of a connection that belongs to the overlay, and of one whose caller came from outside it.
 const INSIDE: u8 = 78;
 pub const OUTSIDE: u8 = 79;
+/// The label of a call that the operator's mark has let out.
+const LET_OUT: u8 = 82;
 /// A connection that began while no rule used labels has no room for one. If its answers may go astray, it gets this bit
 /// of its conntrack mark in place of [`OUTSIDE`]. No other does, since firewalls often copy or compare that mark whole.
 const UNLABELLED: u32 = 1 << 30;
@@ -47,17 +49,13 @@ pub struct Marking<'a> {
     pub loosened: Vec<(&'a str, Option<[u8; 6]>)>,
     /// The ranges of the ports that the kernel gives to no socket unasked.
     pub server_ports: &'a [(u16, u16)],
-    /// An IPv6 datagram from any other port may have been taken for an answer too.
-    pub doubts_any_port: bool,
-    /// The exit is in no table of the operator's.
-    pub has_gate: bool,
     /// The networks on the host's interfaces, and those that the exit leaves to the host.
     pub near: Vec<IpNet>,
 }
 
-/// The condition of an answer to a caller from outside the overlay.
+/// The condition of an answer to a caller that did not come out of the overlay.
 pub fn answer() -> Rule {
-    Rule::new().is(Field::CtDirection, REPLY).labelled(OUTSIDE).unlabelled(INSIDE)
+    Rule::new().is(Field::CtDirection, REPLY).unlabelled(INSIDE)
 }
 
 fn mark(rule: Rule, marks: Marks) -> Rule {
@@ -69,9 +67,9 @@ fn unmark(rule: Rule) -> Rule {
 }
 
 /// A firewall that saves and restores marks copies ours to the connection's other packets, which must not be steered by them.
-fn forget_copied_marks() -> Vec<Rule> {
-    let copied = |it: Marks| unmark(Rule::new().bits(Field::Mark, it.mask, it.value));
-    [Marks::OUTSIDE, Marks::INSIDE].map(copied).into()
+fn forget_copied_marks(condition: Rule) -> [Rule; 2] {
+    let copied = |it: Marks| unmark(Rule::new().bits(Field::Mark, it.mask, it.value).and(condition.clone()));
+    [Marks::OUTSIDE, Marks::INSIDE].map(copied)
 }
 
 pub fn inside_set(version: Version) -> &'static str {
@@ -157,10 +155,19 @@ impl Marking<'_> {
 
     /// Marks the answers of a port that DNAT publishes. A caller's own packet is marked only if a reverse-path filter
     /// would drop it otherwise, and never if the mark would lead it past the exit.
-    fn arriving(&self) -> [Chain; 3] {
-        let mut rules = forget_copied_marks();
+    ///
+    /// A connection with neither label has never had a mark of ours, so one that it has is the operator's and stays.
+    fn arriving(&self) -> [Chain; 4] {
+        let steered = [INSIDE, OUTSIDE].map(|it| Rule::new().labelled(it));
+        let steered = steered.into_iter().chain([Rule::new().bits_not(Field::CtMark, UNLABELLED, 0)]);
+        let mut rules = Vec::from_iter(steered.flat_map(forget_copied_marks));
         rules.extend(self.marked_by_others().map(Rule::accept));
         rules.push(Rule::new().labelled(INSIDE).accept());
+        // A strict filter would drop the answers to a call that was let out, as their way back is the exit.
+        let let_out = Rule::new().bits(Field::Mark, Marks::MASK, Marks::OUTSIDE.value);
+        let let_out = let_out.is(Field::CtDirection, ORIGINAL).unlabelled(OUTSIDE).label(LET_OUT);
+        let answer = Rule::new().is(Field::CtDirection, REPLY).labelled(LET_OUT);
+        rules.push(mark(answer.is(Field::ReversePath, 0_u32), Marks::OUTSIDE));
         rules.extend(if_outside(&Rule::new(), "published"));
         let elsewhere = |rule: Rule| {
             let routed = rule.differs(Field::FibDaddrOif, 0_u32);
@@ -184,6 +191,7 @@ impl Marking<'_> {
             unmark(Rule::new().differs(Field::MarkedFibDaddrOifName, self.device)),
         ];
         [
+            Chain::base("let_out", Hook::Postrouting, FIRST, [let_out]),
             Chain::new("to_lan", to_lan),
             Chain::new("published", published),
             Chain::base("arriving", Hook::Prerouting, AFTER_DNAT, rules),
@@ -196,18 +204,15 @@ impl Marking<'_> {
         let to_sink = Rule::new().is(Field::OifName, sink::NAME);
         // An ICMP error would fail `connect` only a second later. A reset is only for a new connection: the others may go on.
         let mut rules = vec![to_sink.clone().opens_tcp().reset(), to_sink.clone().reject()];
-        let to_decoy = decoys::is_taken();
-        rules.push(to_decoy.clone().reject());
         let mut chains = Vec::new();
         if self.is_tracking {
-            let mut answers = forget_copied_marks();
+            let mut answers = Vec::from(forget_copied_marks(Rule::new()));
             answers.extend(self.marked_by_others().map(Rule::back));
             let astray = Rule::new().differs(Field::OifName, self.device).differs(Field::OifName, sink::NAME);
             answers.push(mark(astray.clone().labelled(INSIDE), Marks::INSIDE));
             answers.push(Rule::new().labelled(INSIDE).back());
             answers.extend(if_outside(&Rule::new().is(Field::OifName, self.device), "direct"));
             answers.extend(if_outside(&to_sink, "direct"));
-            answers.extend(if_outside(&to_decoy, "direct"));
             // After a failed lookup, IPv4 takes the caller to be on the link that the server's socket names.
             let is_lost = Rule::new()
                 .version(Version::V4)
@@ -226,29 +231,11 @@ impl Marking<'_> {
             rules.splice(..0, calls.chain([replies, called].map(|it| it.jump("answers"))));
             let untracked = self.marked_by_others().map(Rule::back).chain([Rule::new().goto("direct")]);
             chains.push(Chain::new("untracked_answers", untracked));
-            let [v4, v6] = untracked::answers();
-            let in_need = [v4.and(is_lost), v6];
-            rules.splice(..0, in_need.map(|it| it.and(astray.clone()).jump("untracked_answers")));
-            if self.has_gate {
-                // What is not tracked counts as a call.
-                let others = self.marked_by_others().chain([Rule::new().is(Field::CtDirection, REPLY)]);
-                let call = others.map(Rule::accept).chain([mark(astray, Marks::CALL)]);
-                chains.push(Chain::new("call", call));
-                rules.extend(self.calls_like_answers().map(|it| it.goto("call")));
-            }
+            rules
+                .splice(..0, untracked::answers().map(|it| it.and(astray.clone()).jump("untracked_answers")));
         }
         chains.push(Chain::base("sent", Hook::Route, AFTER_DNAT, rules));
         chains
-    }
-
-    /// The conditions of the calls that the rules may have taken for a server's answers.
-    fn calls_like_answers(&self) -> impl Iterator<Item = Rule> {
-        let far = |it| Rule::new().version(it).outside(&[Field::Daddr(it)], near_set(it));
-        let datagram = far(Version::V6).is(Field::L4Proto, UDP);
-        let any_port = self.doubts_any_port.then(|| datagram.clone());
-        let calls = [far(Version::V4).opens_tcp(), datagram].into_iter();
-        let calls = calls.flat_map(|it| self.on_server_ports().map(move |ports| it.clone().and(ports)));
-        calls.chain([far(Version::V6).opens_tcp()]).chain(any_port)
     }
 
     fn on_server_ports(&self) -> impl Iterator<Item = Rule> {

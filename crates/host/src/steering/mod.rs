@@ -1,53 +1,44 @@
 //! Decides which of the host's packets take an [exit](super::exit), and keeps the policy rules in the kernel.
 //!
-//! A packet takes the exit unless it is a tunnel's datagram, comes from an address outside the overlay, or answers a
-//! caller that came from outside. Three things see to that, and none relies on another for safety:
+//! A call takes the exit unless it is a tunnel's datagram or has the operator's mark, and an answer goes back the way that
+//! its caller came. [The seal](crate::seal) refuses whatever else routing sends past the exit. Three things do the steering:
 //!
-//! - the [rules](super::rules), which are enough for the tunnels and for SSH, also after a flush of nftables;
+//! - the [rules](super::rules), which are enough for the tunnels and for SSH, also without nftables;
 //! - the [`marks`], for the answers that only connection tracking can tell from calls;
 //! - the [`sink`], which gives those answers a route while the exit is lost.
 
-mod decoys;
 mod filters;
-mod labels;
 mod marks;
 mod services;
 mod sink;
-mod sockets;
-mod strays;
 mod untracked;
 mod wildcards;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::path::Path;
 
 use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
 use neap_core::{Span, Time};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
-use self::decoys::Decoys;
-use self::filters::Filter;
+pub use self::filters::Filter;
 use self::marks::Marking;
-pub use self::services::server_ports;
 pub use self::sink::NAME as SINK;
 use self::sink::{Places, Sink};
 use super::exit::Exit;
 use super::interfaces::Interfaces;
 use super::netlink::Netlink;
-use super::nftables::{Table, Version};
+use super::nftables::Table;
 use super::prefix::without;
 use super::routes::Routes;
 use super::rules::{self, Rules};
-use super::seal::{self, ExitTraffic};
+use super::seal::ExitTraffic;
 use crate::tables;
 
 /// No notice tells of a new listening socket, of the range of ports or of a filter's settings.
 const LOOK_EVERY: Span = Span::secs(5);
-/// A packet that was routed while the rules were gone can reach the seal after they are back, if its sender was preempted.
-const GAP_LINGERS: Span = Span::millis(500);
 
 /// In place of an index, this stands for the settings that new interfaces get.
 const NEW_INTERFACES: u32 = 0;
@@ -82,38 +73,23 @@ struct Adjustment {
 pub struct Steering {
     pub rules: Rules,
     sink: Sink,
-    /// `None` if the kernel may have any.
-    decoys: Option<Decoys>,
     is_tracking: bool,
-    /// The kernel has refused [`Self::table`].
-    lacks_table: bool,
     /// Otherwise this is `neap guard`, which mends only once.
     is_daemon: bool,
-    /// The exit's default routes at the last [`Self::mend`]. Before the first, any exit is the last run's.
-    mended: Option<Vec<IpNet>>,
-    /// The default routes whose rules or sink have been found missing, and until when no proof counts for them.
-    gaps: BTreeSet<IpNet>,
-    gaps_end: Time,
-    /// The default routes whose gate is about to move. No proof counts until the old gate is known to have stood so long.
-    moving: BTreeSet<IpNet>,
-    /// The destinations of the [`strays`].
-    pub doubted: BTreeSet<IpAddr>,
     /// `None` if an earlier run may have adjusted any interface.
     adjustments: Option<Vec<Adjustment>>,
     table: Table,
     /// It changes packets, which the kernel may refuse, and so is written as a part of its own.
     pub wildcards: Table,
     next_look: Option<Time>,
-    /// How often [`Self::mend`] has run.
-    mends: u8,
     has_missed_services: bool,
     has_failed: bool,
 }
 
 impl Steering {
     /// Only a run that has left guards in the kernel can have left settings there too.
-    pub fn new(is_daemon: bool, has_guards: bool, doubted: BTreeSet<IpAddr>) -> Self {
-        Self { adjustments: (is_daemon && !has_guards).then(Vec::new), is_daemon, doubted, ..Self::default() }
+    pub fn new(is_daemon: bool, has_guards: bool) -> Self {
+        Self { adjustments: (is_daemon && !has_guards).then(Vec::new), is_daemon, ..Self::default() }
     }
 
     pub fn exit(&self) -> &Exit {
@@ -136,54 +112,12 @@ impl Steering {
             return ExitTraffic::default();
         }
         ExitTraffic {
-            table: config.table,
             destinations: without(&routes, &holes),
             in_use: &self.rules.in_use(config) | expected,
-            selectors: self.rules.selectors().cloned().collect(),
+            selected: self.rules.selected().collect(),
             inside: config.addresses.iter().map(IpNet::addr).chain(exit.announced.iter().copied()).collect(),
-            can_confirm: has_table
-                && config.table == MAIN_TABLE
-                && self.mended.as_ref().is_some_and(|it| it.iter().copied().eq(exit.routes()))
-                && self.sink.has_probe_route
-                && self.rules.can_route_again(),
             answer: has_table.then(marks::answer),
-            doubted: self.doubted.iter().map(|&it| it.into()).chain(&self.gaps | &self.moving).collect(),
         }
-    }
-
-    /// Says whether a socket may have got the uplink's address for want of the rules or the sink. It tells of each gap once.
-    pub fn find_gaps(&mut self, netlink: &mut Netlink, config: &Config) -> io::Result<bool> {
-        let known = self.gaps.len();
-        let was_in_force = |it: &IpNet| {
-            config.table == MAIN_TABLE && self.mended.as_ref().is_none_or(|all| all.contains(it))
-        };
-        for route in Vec::from_iter(self.exit().routes().filter(was_in_force)) {
-            let version = Version::of(route.addr());
-            // A kernel without IPv6 has no such rules, and a host that has turned it off has no such route to the sink.
-            let has_version = version == Version::V4 || Path::new("/proc/sys/net/ipv6").exists();
-            let needs_sink = version == Version::V6 && self.exit().addresses.iter().any(IpAddr::is_ipv6);
-            if has_version && !rules::lead_to_exit(netlink, version, self.mended.is_none())?
-                || needs_sink && self.sink.has_lost(netlink, (tables::EXIT, route))?
-            {
-                self.gaps.insert(route);
-                self.gaps_end = Time::NEVER;
-            }
-        }
-        Ok(self.gaps.len() > known)
-    }
-
-    /// Adds the sockets of the gaps that have just been closed, and forgets those that are gone.
-    fn follow_strays(&mut self, now: Time, config: &Config) {
-        self.gaps_end = self.gaps_end.min(if self.is_daemon { now + GAP_LINGERS } else { now });
-        if now < self.gaps_end {
-            self.next_look = Some(self.gaps_end);
-            return;
-        }
-        let gaps = std::mem::take(&mut self.gaps);
-        // A socket outlasts its address, which may come back.
-        let inside = config.addresses.iter().map(IpNet::addr).chain(self.exit().announced.iter().copied());
-        let is_outside = |source: IpAddr| !source.is_loopback() && inside.clone().all(|it| it != source);
-        self.doubted = strays::destinations(is_outside, &self.doubted, &gaps);
     }
 
     /// When to call [`Self::mend`].
@@ -210,9 +144,6 @@ impl Steering {
     pub fn follow(&mut self, facts: Facts, endpoints: &BTreeSet<IpAddr>) -> bool {
         let Facts { config, interfaces, routes, device } = facts;
         let exit = Exit::new(routes, config, interfaces, device, endpoints);
-        if self.mended.is_none() && self.gaps.is_empty() && exit.routes().next().is_some() {
-            self.gaps = seal::inherited_doubts();
-        }
         let has_new_cover = self.rules.needs_cover()
             && routes.backlog() > 0
             && rules::cover(facts.guards()) != self.rules.intent.cover;
@@ -226,17 +157,17 @@ impl Steering {
     pub fn follow_interfaces<'a>(&mut self, facts: Facts, uplinks: impl Iterator<Item = &'a String>) -> bool {
         let (interfaces, intent) = (facts.interfaces, &mut self.rules.intent);
         let mut names = BTreeSet::new();
-        if intent.exit.routes().next().is_some() {
+        if intent.exit.routes().next().is_some() && facts.config.table != MAIN_TABLE {
             let is_outside = |it: &IpNet| intent.exit.addresses.contains(&it.addr());
             let all = interfaces.indices().filter(|&it| it != facts.device && !interfaces.is_in_vrf(it));
             let all = all.filter_map(|index| Some((index, interfaces.name(index)?)));
             let found = all.filter(|&(index, name)| {
-                intent.named.interfaces.contains(name)
+                intent.uplinks.contains(name)
                     || name != "lo" && interfaces.addresses(index).iter().any(is_outside)
             });
             names.extend(found.map(|it| it.1.into()).chain(uplinks.cloned()));
         }
-        std::mem::replace(&mut intent.named.interfaces, names) != intent.named.interfaces
+        std::mem::replace(&mut intent.uplinks, names) != intent.uplinks
     }
 
     /// Reads the host's rules and makes [`Self::table`], but changes nothing in the kernel. `fenced` are the fence's tables.
@@ -255,21 +186,15 @@ impl Steering {
     }
 
     /// Makes the sink and the rules right. Then write [`Self::table`], and call [`Self::adjust_filters`].
-    ///
-    /// Returns false if it has stopped at a gap. Then write the seal for [`Self::exit_traffic`], and call it again.
     pub fn mend(
         &mut self,
         now: Time,
         netlink: &mut Netlink,
         facts: Facts,
         fenced: BTreeSet<u32>,
-    ) -> io::Result<bool> {
+    ) -> io::Result<()> {
         let config = facts.config;
-        if self.find_gaps(netlink, config)? {
-            return Ok(false);
-        }
         let has_exit = self.exit().routes().next().is_some();
-        self.decoys.take_if(|it| !it.is_empty());
         self.next_look = has_exit.then_some(now + LOOK_EVERY);
         self.follow_host();
         let mut places = sink_routes(self.exit(), config.table);
@@ -290,60 +215,11 @@ impl Steering {
             ),
         }
         let changes = self.rules.plan(now, netlink, config, facts.guards())?;
-        // The other program may still be deleting.
-        if !changes.is_empty() && self.find_gaps(netlink, config)? {
-            return Ok(false);
-        }
-        let moving = BTreeSet::from_iter(
-            self.exit().routes().filter(|&route| changes.iter().any(|it| it.moves_gate_of(route))),
-        );
-        if !moving.is_subset(&self.moving) {
-            self.moving.extend(moving);
-            return Ok(false);
-        }
-        self.moving.clear();
-        if !self.rules.apply(netlink, changes)? {
-            self.gaps.extend(self.mended.iter().flatten());
-            self.gaps_end = Time::NEVER;
-        }
-        self.mended = Some(self.exit().routes().collect());
-        self.follow_strays(now, config);
+        self.rules.apply(netlink, changes)?;
         if places.is_empty() {
             self.sink.remove(netlink)?;
         }
-        // Thousands of labels take a while to delete, so the first table is written before that.
-        self.mends = self.mends.saturating_add(1);
-        match self.mends {
-            1 => self.rules.invalidate(),
-            2 => labels::remove(netlink, facts.device)?,
-            _ => {}
-        }
         self.plan_marks(facts);
-        Ok(true)
-    }
-
-    /// Only the marks lead an answer off a decoy, and only [`Self::wildcards`] mends its source. `written` says which of the
-    /// two the kernel has.
-    pub fn mend_decoys(
-        &mut self,
-        netlink: &mut Netlink,
-        Facts { config, interfaces, routes, .. }: Facts,
-        uplinks: &BTreeSet<String>,
-        written: [bool; 2],
-    ) -> io::Result<()> {
-        let all = IpNet::V6(Default::default());
-        let is_needed = written[0] && config.table == MAIN_TABLE && self.exit().covers(all.addr());
-        if std::mem::replace(&mut self.lacks_table, !written[0]) != self.lacks_table {
-            self.rules.invalidate();
-        }
-        // A link without neighbours would carry the packet whatever its router.
-        let is_uplink =
-            |&it: &u32| interfaces.is_lan(it) && interfaces.name(it).is_some_and(|it| uplinks.contains(it));
-        let indices = interfaces.indices().take_while(|_| is_needed).filter(is_uplink);
-        let wanted = Decoys::from_iter(indices.map(|it| (it, routes.source(all).filter(|_| written[1]))));
-        if self.decoys.as_ref() != Some(&wanted) {
-            decoys::write(netlink, self.decoys.insert(wanted))?;
-        }
         Ok(())
     }
 
@@ -367,9 +243,8 @@ impl Steering {
     /// Only tracking tells all answers from calls, so an exit turns it on.
     fn follow_host(&mut self) {
         self.is_tracking = self.rules.intent.exit.routes().next().is_some();
-        self.rules.has_marks = !self.lacks_table;
         if self.is_tracking || !self.rules.intent.callers.is_empty() {
-            self.rules.intent.named.server_ports = services::server_ports();
+            self.rules.intent.server_ports = services::server_ports();
         }
     }
 
@@ -449,9 +324,7 @@ impl Steering {
             tunnel_port: (needs_mark && config.encryption.key.is_some()).then_some(config.encryption.port),
             foreign: self.rules.foreign_marks().into_iter().flatten().collect(),
             loosened,
-            server_ports: &intent.named.server_ports,
-            doubts_any_port: self.rules.can_route_ipv6_again(),
-            has_gate: config.table == MAIN_TABLE,
+            server_ports: &intent.server_ports,
             near: facts.routes.attached().iter().copied().chain(config.filter.holes()).collect(),
         }
     }

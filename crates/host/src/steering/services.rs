@@ -8,10 +8,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::{fs, io};
 
-use netlink_packet_sock_diag::IPPROTO_TCP;
-use netlink_packet_sock_diag::inet::StateFlags;
+use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
+use netlink_packet_sock_diag::{AF_INET, AF_INET6, IPPROTO_TCP, SockDiagMessage};
 
-use super::sockets;
+use crate::dump::dump;
 
 /// Each takes a rule, and the kernel tries those in turn.
 const MAX_SERVICES: usize = 256;
@@ -57,8 +57,20 @@ fn services(addresses: &[IpAddr], listeners: impl Iterator<Item = SocketAddr>) -
     services.into_iter().take(MAX_SERVICES).map(|(port, address)| SocketAddr::new(address, port)).collect()
 }
 
+/// The lists in `/proc/net` are slower, and skip sockets while others close.
 fn listeners() -> io::Result<impl Iterator<Item = SocketAddr>> {
-    Ok(sockets::list(IPPROTO_TCP, StateFlags::LISTEN)?.into_iter().map(|it| it.0))
+    let mut sockets = Vec::new();
+    for (family, socket_id) in [(AF_INET, SocketId::new_v4()), (AF_INET6, SocketId::new_v6())] {
+        let (extensions, states) = (ExtensionFlags::empty(), StateFlags::LISTEN);
+        let question = InetRequest { family, protocol: IPPROTO_TCP, extensions, states, socket_id };
+        dump(libc::NETLINK_SOCK_DIAG, SockDiagMessage::InetRequest(question).into(), |answer| {
+            if let SockDiagMessage::InetResponse(found) = answer {
+                let id = found.header.socket_id;
+                sockets.push(SocketAddr::new(id.source_address, id.source_port));
+            }
+        })?;
+    }
+    Ok(sockets.into_iter())
 }
 
 #[cfg(test)]

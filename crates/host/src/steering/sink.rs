@@ -19,7 +19,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use crate::interfaces::DEVICE_GROUP;
 use crate::netlink::Netlink;
 use crate::route_message::{FAMILIES, metric, ours, place, route_to};
-use crate::{settings, tables};
+use crate::settings;
 
 pub const NAME: &str = "neap-sink";
 /// Behind the routes into the TUN device, and before the guards.
@@ -33,9 +33,6 @@ pub const SOURCES: [IpAddr; 2] =
 /// Each of these drops what it is given and has a carrier. The first that the kernel has will do.
 const KINDS: [&str; 3] = ["dummy", "ifb", "bridge"];
 
-/// The index of `lo` in every namespace.
-const LOOPBACK: u32 = 1;
-
 /// Tables and prefixes.
 pub type Places = BTreeSet<(u32, IpNet)>;
 
@@ -47,8 +44,6 @@ pub struct Sink {
     /// Those of them that the kernel took.
     present: Places,
     own: Option<IpAddr>,
-    /// The kernel has taken the [`probe_routes`].
-    pub has_probe_route: bool,
     has_failed: bool,
 }
 
@@ -68,10 +63,7 @@ impl Sink {
             Message::NewLink(link) => is_it(link.header.index) && !link.header.flags.contains(LinkFlags::Up),
             Message::DelLink(link) => is_it(link.header.index),
             Message::DelAddress(address) => is_it(address.header.index),
-            Message::DelRoute(route) => {
-                recognise(route).is_some_and(|it| self.present.contains(&it))
-                    || place(route).is_some_and(|it| it.0 == tables::PROBE)
-            }
+            Message::DelRoute(route) => recognise(route).is_some_and(|it| self.present.contains(&it)),
             _ => false,
         }
     }
@@ -79,14 +71,6 @@ impl Sink {
     /// The sources of the routes that are in force.
     pub fn sources(&self) -> Vec<IpAddr> {
         SOURCES.into_iter().filter(|&it| self.present.iter().any(|place| source(place.1) == it)).collect()
-    }
-
-    /// Whether this route is missing, though the kernel has not refused it.
-    pub fn has_lost(&self, netlink: &mut Netlink, place: (u32, IpNet)) -> io::Result<bool> {
-        if self.has_failed && !self.present.contains(&place) {
-            return Ok(false);
-        }
-        find(netlink).map_or(Ok(true), |index| Ok(!read(netlink, index)?.contains(&place)))
     }
 
     /// Makes the device if it is needed, and gives it these routes and no others. `own` is the node's IPv6 source.
@@ -97,7 +81,6 @@ impl Sink {
             return Ok(());
         }
         self.present.clear();
-        self.has_probe_route = false;
         let mut failure = None;
         self.index = set_up(netlink).map_err(|error| failure = Some(error)).ok();
         let Some(index) = self.index else {
@@ -120,8 +103,6 @@ impl Sink {
                 Err(error) => failure = Some(error),
             }
         }
-        self.has_probe_route = self.present.iter().any(|it| it.0 == tables::EXIT && it.1.addr().is_ipv4())
-            && probe_routes(index).into_iter().all(|it| netlink.change_one(Message::NewRoute(it)).is_ok());
         let others = &read(netlink, index)? - wanted;
         netlink.change_all(others.into_iter().map(|place| Message::DelRoute(route(index, place))))?;
         let mut former = Vec::new();
@@ -140,10 +121,6 @@ impl Sink {
     /// Deletes the device with its routes. Call it once no rule relies on them.
     pub fn remove(&mut self, netlink: &mut Netlink) -> io::Result<()> {
         let may_exist = self.wanted.replace(Places::new()).is_none_or(|it| !it.is_empty());
-        if may_exist && has_lasting_route(netlink)? {
-            let [_, lasting] = probe_routes(0);
-            netlink.change_all([Message::DelRoute(lasting)])?;
-        }
         // Asking by name takes no lock, unlike asking for the link.
         if may_exist
             && nix::net::if_::if_nametoindex(NAME).is_ok()
@@ -153,7 +130,7 @@ impl Sink {
             link.header.index = index;
             netlink.change_all([Message::DelLink(link)])?;
         }
-        (self.index, self.present, self.has_probe_route) = (None, Places::new(), false);
+        (self.index, self.present) = (None, Places::new());
         Ok(())
     }
 
@@ -220,24 +197,6 @@ fn route(index: u32, (table, prefix): (u32, IpNet)) -> RouteMessage {
     let mut route = route_to(table, prefix, RouteType::Unicast, METRIC);
     route.attributes.push(RouteAttribute::Oif(index));
     route
-}
-
-/// No packet takes these, and either will do. The first has another protocol than our other routes, and so outlasts a flush
-/// of those. The second outlasts the device.
-fn probe_routes(index: u32) -> [RouteMessage; 2] {
-    let all = IpNet::V4(Default::default());
-    let (mut first, mut second) =
-        (route(index, (tables::PROBE, all)), route_to(tables::PROBE, all, RouteType::Unicast, METRIC + 1));
-    first.header.protocol = libc::RTPROT_STATIC.into();
-    second.attributes.push(RouteAttribute::Oif(LOOPBACK));
-    [first, second]
-}
-
-fn has_lasting_route(netlink: &mut Netlink) -> io::Result<bool> {
-    let (mut request, mut is_found) = (ours(FAMILIES[0]), false);
-    request.attributes.push(RouteAttribute::Table(tables::PROBE));
-    netlink.dump(Message::GetRoute(request), |it| is_found |= matches!(it, Message::NewRoute(_)))?;
-    Ok(is_found)
 }
 
 /// The kernel gives every interface this route. At a boot ours would come first, and take the host's IPv6 multicast.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::marks::{FIRST, LAST, Marking, OUTSIDE, UDP, inside_set};
-use super::{decoys, sink};
+use super::sink;
 use crate::nftables::{
     Chain, Field, Hook, ORIGINAL, Rule, STATUS_CONFIRMED, STATUS_SEEN_REPLY, Set, Table, Version,
 };
@@ -22,8 +22,6 @@ pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
         return Table::default();
     }
     let (mut sets, mut heard, mut sent, mut calls, mut answers) = (vec![], vec![], vec![], vec![], vec![]);
-    // Such a call is refused, and so begins no flow.
-    calls.push(decoys::is_taken().accept());
     for version in Version::BOTH {
         let [called, inside] = version.pick(["called4", "by_overlay4"], ["called6", "by_overlay6"]);
         sets.push(Set::flows(called, version, REMEMBERED_FOR, MAX_FLOWS).with_addresses(version));
@@ -50,7 +48,7 @@ pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
             destination,
             called,
         ));
-        // A flush empties the sets, and the server may then have sent first. Tracking still knows that it had answered.
+        // The server may have sent first since the sets were made. Tracking still knows that it had answered.
         let answered = outsider.clone().bits_not(Field::CtStatus, STATUS_SEEN_REPLY, 0);
         heard.push(answered.forget(&from, calling));
         heard.push(outsider.clone().within(&from, calling).remember(&from, inside));
