@@ -8,8 +8,12 @@ use std::net::IpAddr;
 
 use neap_core::NodeId;
 
+use crate::fate::Fate;
+use crate::filter::is_routable;
+use crate::icmp;
+use crate::ip::IpPacket;
 use crate::pair_cache::PairCache;
-use crate::{Fate, IpPacket, View, icmp, is_routable};
+use crate::view::View;
 
 /// They take 96 bytes each.
 const PLACES: usize = 2048;

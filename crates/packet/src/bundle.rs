@@ -3,8 +3,8 @@
 //! A bundle is [`BUNDLE`], and then each packet's datagram behind its length. Nothing waits for a bundle to fill: it
 //! takes only what a batch has for the tunnel anyway.
 
-use crate::Malformed;
 use crate::kind::BUNDLE;
+use crate::malformed::Malformed;
 
 /// The longest that is made. Sealed, it fits the 1,280 bytes that every IPv6 path carries.
 pub const LONGEST: usize = 1180;

@@ -32,8 +32,8 @@ pub use self::guards::{Guards, Holding, Owner};
 pub use self::remembered::{AWAIT, Recollection};
 use self::remembered::{NEIGHBOURS_ANSWER, Recall};
 use crate::anycast::{Anycast, Standing};
+use crate::filter::{Filter, Refusal, is_default, longest_default};
 use crate::prefix_table::{PrefixTable, Service, Slot};
-use crate::{Filter, Refusal, is_default, longest_default};
 
 /// A packet that was delivered here just before its prefix was withdrawn may come back from the host. Sent on, it
 /// would start a new trail. So for this long nothing enters here for that prefix.
@@ -223,7 +223,7 @@ impl Directory {
     }
 
     /// Says which traffic needs a standby. Call [`Self::touch_shared`] with it.
-    pub fn set_stranded(&mut self, stranded: crate::Stranded) {
+    pub fn set_stranded(&mut self, stranded: crate::stranded::Stranded) {
         self.refiltered |= self.table.set_stranded(stranded);
     }
 
@@ -249,7 +249,7 @@ impl Directory {
     }
 
     /// Takes up the anycast addresses of the last run, so that no connection goes to whichever node is heard of first.
-    pub fn restore(&mut self, now: Time, saved: &BTreeMap<IpAddr, crate::SavedAnycast>) {
+    pub fn restore(&mut self, now: Time, saved: &BTreeMap<IpAddr, crate::traffic::SavedAnycast>) {
         for (&address, saved) in saved {
             self.table.set_anycast(address, Some(saved.restore(now)));
             self.restored.push(address);

@@ -8,8 +8,7 @@ use std::net::IpAddr;
 use neap_core::{FlowKind, Priority};
 
 use crate::fragments::Fragment;
-use crate::ip::{IpView, TCP, Transport, UDP, mix};
-use crate::{FiveTuple, IpPacket};
+use crate::ip::{FiveTuple, IpPacket, IpView, TCP, Transport, UDP, mix};
 
 /// QUIC pads its handshake to this many bytes, and a full datagram has no fewer (RFC 9000, 14).
 const QUIC_DATAGRAM: usize = 1200;

@@ -2,8 +2,8 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use crate::filter::is_routable;
 use crate::ip::{IpPacket, IpView, Transport, Turned, V4_HEADER, V6_HEADER, checksum};
-use crate::is_routable;
 
 const ICMP: u8 = 1;
 const IGMP: u8 = 2;

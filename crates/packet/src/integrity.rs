@@ -1,7 +1,6 @@
 //! Checks an IP packet's own checksums, and makes the empty likeness of a packet that tests a path.
 
-use crate::IpPacket;
-use crate::ip::{TCP, UDP, V4_HEADER, V6_HEADER, checksum};
+use crate::ip::{IpPacket, TCP, UDP, V4_HEADER, V6_HEADER, checksum};
 
 /// The length of UDP's header, and as much as is kept of any header but TCP's.
 const SHORT_HEADER: usize = 8;

@@ -5,7 +5,7 @@ use std::ops::Deref;
 
 use neap_core::{Service, Services};
 
-use crate::Malformed;
+use crate::malformed::Malformed;
 
 /// The two parts of IPv4's type of service, or *TOS*. IPv6 has the same byte.
 pub const DSCP: u8 = 0xfc;

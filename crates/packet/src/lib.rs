@@ -36,6 +36,7 @@ mod queue;
 mod ranges;
 mod reached;
 pub mod sizing;
+mod stranded;
 mod streams;
 mod switch;
 mod tally;
@@ -61,9 +62,10 @@ pub use prefix_table::PrefixTable;
 pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessions, Window};
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
 pub use reached::TunnelEnds;
+pub use stranded::Stranded;
 pub use switch::{Switch, legacy};
 pub use tenant::{Denial, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, UNFORWARDED_HOP_LIMIT};
 pub use traffic::{
-    Arrived, Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Stranded, Traffic, TrafficTotals,
+    Arrived, Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Traffic, TrafficTotals,
 };
 pub use view::View;

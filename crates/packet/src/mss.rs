@@ -2,8 +2,7 @@
 //!
 //! A host behind a node knows only its own link's MTU, and many servers never hear ICMP's "too big".
 
-use crate::IpPacket;
-use crate::ip::{SYN, TCP, TCP_FLAGS, Transport, V4_HEADER, V6_HEADER};
+use crate::ip::{IpPacket, SYN, TCP, TCP_FLAGS, Transport, V4_HEADER, V6_HEADER};
 
 const TCP_HEADER: usize = 20;
 const CHECKSUM: usize = 16;

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use foldhash::quality::FixedState;
 
-use crate::Malformed;
 use crate::ip::{ACK, FIN, IpPacket, TCP, TCP_FLAGS, UDP, V4_HEADER, V6_HEADER, checksum};
+use crate::malformed::Malformed;
 
 /// The size of a `virtio_net_hdr`: flags, kind, then header size, segment size, checksum start and offset.
 pub const FRAME_HEADER: usize = 10;

@@ -10,7 +10,8 @@ use std::collections::VecDeque;
 use neap_core::{Span, Time, is_control};
 
 use crate::kind::{CONTROL_PIECE, DATA_PIECE};
-use crate::{Malformed, STALE_AFTER};
+use crate::malformed::Malformed;
+use crate::queue::STALE_AFTER;
 
 /// The kind, the datagram's number and length, the piece's index and the count of pieces.
 const HEADER: usize = 9;

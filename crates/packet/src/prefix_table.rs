@@ -14,8 +14,9 @@ use neap_core::{NodeId, Time};
 use smallvec::SmallVec;
 
 use crate::anycast::Anycast;
+use crate::filter::{Filter, longest_default};
 use crate::prefix_map::PrefixMap;
-use crate::{Filter, Stranded, longest_default};
+use crate::stranded::Stranded;
 
 /// See [`PrefixTable::take_returning`].
 type Returning = BTreeSet<(IpNet, Option<IpAddr>)>;

@@ -14,7 +14,7 @@ use super::clock::{BlockClock, tick};
 use super::gaps::{Interval, Stalls};
 use super::lanes::ArrivedLanes;
 use super::table::{ByStream, Table};
-use crate::Stamp;
+use crate::options::Stamp;
 
 /// A block is kept for longer than its ingress asks about it, so one that is not found has never arrived.
 const KEPT_FOR: Span = Span::secs(90);

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use neap_core::{BlockId, Span, Time};
 
-use crate::Stamp;
+use crate::options::Stamp;
 
 /// It divides a minute, and is a little shorter than 256 ticks.
 pub(super) const BLOCK: Span = Span::secs(2);

@@ -10,8 +10,8 @@ use foldhash::quality::FixedState;
 use neap_core::{FlowId, NodeId, Span, Time};
 use parking_lot::Mutex;
 
-use crate::ip::IpView;
-use crate::{IpPacket, icmp};
+use crate::icmp;
+use crate::ip::{IpPacket, IpView};
 
 /// A block remembers so many of its packets, and a node so many answers. The fate of further packets stays unknown.
 const MOST_PROBES: usize = 256;

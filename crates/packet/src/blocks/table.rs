@@ -9,7 +9,7 @@ use neap_core::{NodeId, StreamCount, StreamId};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
-use crate::ClassId;
+use crate::class::ClassId;
 
 /// The most entries and blocks together that a table holds.
 const MOST: usize = 1 << 16;

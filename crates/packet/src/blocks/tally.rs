@@ -8,7 +8,8 @@ use super::probes::Probe;
 use super::sent::{Departure, Departures};
 use super::shared::Blocks;
 use super::table::{Key, MAY_EXPIRE};
-use crate::{IpPacket, Stamp};
+use crate::ip::IpPacket;
+use crate::options::Stamp;
 
 /// A stamp's time wraps, so a packet that has waited for longer is stamped as if it had not.
 const LONGEST_WAIT: Span = Span::secs(25);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::registry::{ClassId, Classes, Compiled};
-use crate::Dissection;
+use crate::dissect::Dissection;
 use crate::tally::Tally;
 use crate::tenant::Tenancy;
 

@@ -4,7 +4,7 @@
 //! same rules hold. A search for each field gives those rules as bits, and the first bit that all have is the answer.
 
 use super::rule::{DSCP, FIELDS, FROM, NO_VNI, PORT, PROTOCOL, Rule, TENANT, TO, VNI, WRAPPER};
-use crate::FlowHeaders;
+use crate::dissect::FlowHeaders;
 use crate::ranges::number;
 
 /// Rules are indexed in blocks of this many words of bits, so that memory grows with their number and not its square.

@@ -5,7 +5,7 @@ use neap_core::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::entry::{Entry, Role};
-use crate::is_default;
+use crate::filter::is_default;
 
 /// Two nodes whose prefixes are equal or overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

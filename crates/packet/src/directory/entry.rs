@@ -9,8 +9,8 @@ use neap_core::{FAILED, Metric, NodeId, Record, Span, Time};
 use smallvec::SmallVec;
 
 use super::remembered::AWAIT;
-use crate::Stranded;
 use crate::anycast::REMEMBER_OPEN;
+use crate::stranded::Stranded;
 
 /// Announcers that appear together are all heard of within this time.
 pub const SETTLING: Span = Span::secs(8);

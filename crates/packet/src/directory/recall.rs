@@ -11,8 +11,8 @@ use ipnet::IpNet;
 use neap_core::{NodeId, Record, Roles, Span, Time};
 
 use super::{Change, Directory, Guards, Recollection};
-use crate::Refusal;
 use crate::anycast::GRACE;
+use crate::filter::Refusal;
 use crate::prefix_table::{Service, Slot};
 
 /// A new daemon has heard of a live node within this time.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::carrier::Report;
 use super::shards::{SHARDS, Shards};
 use super::window::Window;
-use crate::Sequence;
+use crate::options::Sequence;
 
 /// An ingress gives up a session sooner than this, so only stray packets find theirs forgotten.
 pub(super) const FORGET_AFTER: Span = Span::secs(30);

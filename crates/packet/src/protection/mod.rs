@@ -30,7 +30,7 @@ pub use self::inbound::SavedWindows;
 use self::outbound::Outbound;
 pub use self::outbound::{RepairCounts, RepairTotal};
 pub use self::window::Window;
-use crate::ClassId;
+use crate::class::ClassId;
 
 /// All that a node keeps for protected packets, at both ends of the overlay.
 #[derive(Default)]

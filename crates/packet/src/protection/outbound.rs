@@ -8,7 +8,8 @@ use neap_core::{Count, Edition, NodeId, Span, Time};
 use super::carrier::Report;
 use super::shards::Shards;
 use super::window::Outcome;
-use crate::{ClassId, Sequence};
+use crate::class::ClassId;
+use crate::options::Sequence;
 
 /// How often a packet carries a request, while there is no session and while there is one.
 const ASK_EVERY: Span = Span::millis(50);

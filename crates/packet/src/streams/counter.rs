@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use neap_core::{NodeId, PathLabel, PathTest, Span, StreamId, Time};
 
 use super::table::{FORGET_AFTER, Stream, Streams};
-use crate::IpPacket;
+use crate::ip::IpPacket;
 
 /// Samples are at least this far apart, in time and in packets.
 const SAMPLE_GAP: (Span, u32) = (Span::millis(100), 8);

@@ -24,8 +24,8 @@ use self::queries::{Crowd, Habit};
 use super::FORGET_AFTER;
 use super::mirror::{Mirror, Place, Record};
 use crate::anycast::{Anycast, REMEMBER_OPEN};
-use crate::ip::{FIN, RST, SYN};
-use crate::{IpPacket, PrefixTable};
+use crate::ip::{FIN, IpPacket, RST, SYN};
+use crate::prefix_table::PrefixTable;
 
 /// A drain asks about connections far more often than this.
 const WATCHED_FOR: Span = Span::secs(30);

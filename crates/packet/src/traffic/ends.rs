@@ -8,7 +8,13 @@ use neap_core::{FlowId, FlowSent, NodeId, PathLabel, Span, StreamCount, StreamId
 use super::table::Key;
 use super::{Placement, Recorder, Traffic, flow_of};
 use crate::blocks::{self, Arrival, Departure};
-use crate::{Dissection, Fate, Header, IpPacket, Stamp, View, icmp};
+use crate::dissect::Dissection;
+use crate::fate::Fate;
+use crate::header::Header;
+use crate::icmp;
+use crate::ip::IpPacket;
+use crate::options::Stamp;
+use crate::view::View;
 
 /// A packet with a lower TTL may be meant to expire on the way, as those of `traceroute` are. Its loss says nothing.
 const LEAST_TTL: u8 = 32;

@@ -30,18 +30,20 @@ use self::diverted::Diverted;
 pub use self::ends::Arrived;
 use self::mirror::Mirror;
 use self::quotas::Quotas;
-pub use self::standby::Stranded;
 pub use self::table::FORGET_AFTER;
 use self::table::{Entry, Key, RateTable, Writer, drain};
 use crate::anycast::Anycast;
 use crate::blocks::{Blocks, Tally};
-use crate::class::Classifier;
+use crate::class::{ClassId, Classes, Classifier};
+use crate::dissect::{Dissection, FlowHeaders};
 use crate::flow_label::FlowLabeller;
 use crate::fragments::Fragments;
-use crate::ip::{FIN, RST, SYN, Turned};
+use crate::icmp;
+use crate::ip::{FIN, IpPacket, RST, SYN, Turned};
+use crate::protection::Sessions;
 use crate::streams::{Counter, Ends};
 use crate::tenant::{Checker, Tenancy, Tenants};
-use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, Sessions, View, icmp};
+use crate::view::View;
 
 type FlowKey = (NodeId, FlowId);
 /// The link, the ingress, the destination, and the priority with whether the packets are copies.

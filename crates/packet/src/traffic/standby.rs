@@ -4,34 +4,15 @@
 //! only once it has been seen to fall silent, and a TCP connection that runs by the standby is brought back only if it
 //! falls silent there. Only calls go to the standby, since that has not seen what an answer is to.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use neap_core::{FlowId, FlowKind, NodeId, Service, Span, Time};
+use neap_core::{NodeId, Time};
 
 use super::{Recorder, Traffic, flow_of};
 use crate::anycast::GRACE;
 use crate::border::Server;
-use crate::ip::{ACK, SYN, Turned};
-use crate::{Dissection, IpPacket, View, icmp};
-
-/// The traffic that no path delivers to a node, though most packets reach it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Stranded {
-    pub kinds: BTreeSet<(NodeId, FlowKind)>,
-    /// Each comes with how long it was seen to stay dark after the verdict.
-    pub flows: BTreeMap<(NodeId, FlowId), Span>,
-}
-
-impl Stranded {
-    pub(crate) fn has_kinds(&self, node: NodeId) -> bool {
-        self.kinds.range((node, FlowKind::Service(Service(0)))..).next().is_some_and(|it| it.0 == node)
-    }
-
-    pub(crate) fn has_any(&self, node: NodeId) -> bool {
-        let mut flows = self.flows.range((node, FlowId(0))..);
-        self.has_kinds(node) || flows.next().is_some_and(|(key, _)| key.0 == node)
-    }
-}
+use crate::dissect::Dissection;
+use crate::icmp;
+use crate::ip::{ACK, IpPacket, SYN, Turned};
+use crate::view::View;
 
 impl Recorder {
     /// The node for a packet: that of its prefix, or the prefix's standby if it has one.

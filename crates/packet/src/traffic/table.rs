@@ -17,7 +17,7 @@ use neap_core::{Bursts, Count, FlowSent, PathId, Rate, Span, Time};
 use parking_lot::Mutex;
 
 use super::rate::{RateMeter, Reader};
-use crate::ClassId;
+use crate::class::ClassId;
 
 pub const FORGET_AFTER: Span = Span::secs(10);
 /// A full table takes one key for about this many bytes that overflow: a flow of 10 Mbit/s waits 50 ms.

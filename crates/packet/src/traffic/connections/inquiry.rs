@@ -12,8 +12,9 @@ use neap_core::{NodeId, Span, Time};
 use parking_lot::Mutex;
 
 use crate::anycast::Anycast;
+use crate::prefix_table::PrefixTable;
+use crate::queue::STALE_AFTER;
 use crate::traffic::FORGET_AFTER;
-use crate::{PrefixTable, STALE_AFTER};
 
 /// Questions are gathered for this long, so that many share a packet.
 const GATHER: Span = Span::millis(10);

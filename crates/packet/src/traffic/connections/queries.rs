@@ -10,8 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
 
 use neap_core::Span;
 
-use crate::ip::UDP;
-use crate::{FiveTuple, IpPacket};
+use crate::ip::{FiveTuple, IpPacket, UDP};
 
 /// With fewer brief flows from one address to one service, so few meet a remembered port that they die out.
 const MANY: usize = 1024;
