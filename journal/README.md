@@ -112,7 +112,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [A fleet of two releases](mixed-fleet.md)
 - [Changing and questioning a running daemon](operating.md)
 - [Import circles, and where rival laws live](layout.md)
-- [A guard goes only on its owner's word (bugs 280 to 283, 287, 270, 38, 326 to 331)](guards-owners-word.md)
+- [Declared ranges, and guards that no node can lift (bugs 1147 and 1148)](declared-ranges.md)
 - [The host behind one door](host-door.md)
 - [Right defaults: the MTU, TCP's segment size, the inventory and a full connection table](right-defaults.md)
 - [The seal](seal.md)
@@ -180,6 +180,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 ## Designs that were replaced
 
 - [Breaking the feedback loop](damping.md)
+- [A guard goes only on its owner's word (bugs 280 to 283, 287, 270, 38, 326 to 331)](guards-owners-word.md)
 - [Hidden room, and who should have it](room.md)
 - [The last hundredth of Locality](locality.md)
 - [Learning a capacity, and doubting it](capacity.md)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use neap_api::text::Plain;
 use neap_core::{NodeId, Record, Roles};
-use neap_packet::{Class, Filter, Refusal, Tenant};
+use neap_packet::{Class, Filter, Refusal, Tenant, outwards};
 
 use crate::exit_check::ExitCheck;
 use crate::peer::{Encryption, PeerConfig, PeerKind, Seed};
@@ -147,12 +147,14 @@ impl Config {
             && !self.policy.as_ref().is_some_and(|policy| policy.nodes.contains_key(&self.id))
     }
 
-    /// The other nodes' prefixes in the policy, but for the addresses that the networks of this node's own already guard.
+    /// The other nodes' prefixes in the policy, but for what the ranges or the networks of this node's addresses already guard.
     pub fn listed_prefixes(&self) -> impl Iterator<Item = IpNet> {
         let own = BTreeSet::from_iter(self.record().prefixes);
-        let is_covered = |it: &IpNet| {
-            it.prefix_len() == it.max_prefix_len()
-                && self.addresses.iter().any(|network| network.contains(it))
+        let ranges = self.sealed_ranges();
+        let is_covered = move |it: &IpNet| {
+            !ranges.is_empty() && outwards(*it).any(|it| ranges.contains(&it))
+                || it.prefix_len() == it.max_prefix_len()
+                    && self.addresses.iter().any(|network| network.contains(it))
         };
         let all = self.policy.iter().flat_map(|policy| policy.prefixes()).map(|(_, prefix)| prefix);
         all.filter(move |it| !is_covered(it) && !own.contains(it))
@@ -215,7 +217,15 @@ impl Config {
                 "{count} of this node's networks in the policy are not announced, as it has too many prefixes"
             )
         });
-        unaccepted.into_iter().chain(foreign).chain(looped).chain(excess).collect()
+        let accept_only = Filter { accept: self.filter.accept.clone(), ..Filter::default() };
+        let is_barred = |range: &&IpNet| {
+            accept_only.check(**range).is_err()
+                && !accept_only.accept.iter().flatten().any(|it| range.contains(it))
+        };
+        let barred = self.ranges.iter().find(is_barred).map(|range| {
+            format!("the range {range} is outside `accept`, so all its traffic is refused; add it there")
+        });
+        unaccepted.into_iter().chain(barred).chain(foreign).chain(looped).chain(excess).collect()
     }
 
     /// The networks that the node is configured to announce.

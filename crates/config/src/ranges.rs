@@ -1,6 +1,8 @@
 //! The overlay's declared address space, which a host keeps off its own routes whoever announces what.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::net::{IpAddr, ToSocketAddrs};
 
 use ipnet::IpNet;
 use neap_api::text::Plain;
@@ -10,6 +12,9 @@ use crate::config::Config;
 use crate::peer::PeerKind;
 use crate::source::{Error, Source, Text};
 use crate::values::{network, routable};
+
+/// The second has the servers behind systemd's local one.
+const RESOLVERS: [&str; 2] = ["/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"];
 
 impl Config {
     /// The ranges, or their pieces around the networks in `protect`.
@@ -28,14 +33,43 @@ impl Config {
         pieces
     }
 
+    /// Names the peers and name servers that this host finds inside the ranges. It looks up the peers' names.
+    pub fn range_warnings(&self) -> Vec<String> {
+        let ranges = self.sealed_ranges();
+        if ranges.is_empty() {
+            return Vec::new();
+        }
+        let mut needed = Vec::new();
+        for peer in &self.peers {
+            let PeerKind::Encrypted { endpoint: Some(endpoint), .. } = &peer.kind else { continue };
+            let found = (endpoint.host.as_str(), endpoint.port).to_socket_addrs().into_iter().flatten();
+            needed.extend(found.map(|it| (format!("peer {}", Plain(&peer.name)), it.ip())));
+        }
+        let resolvers = RESOLVERS.map(|file| fs::read_to_string(file).unwrap_or_default()).join("\n");
+        let servers = resolvers.lines().filter_map(|it| it.strip_prefix("nameserver")?.trim().parse().ok());
+        needed.extend(BTreeSet::from_iter(servers).into_iter().map(|it| ("a name server".into(), it)));
+        let warning = |(who, address): (String, IpAddr)| {
+            let range = ranges.iter().find(|it| it.contains(&address) && !self.is_own(address))?;
+            Some(format!(
+                "{who} is at {address}, in the range {range}; if this host reaches that network by its default route, \
+                 list it in `protect`"
+            ))
+        };
+        needed.into_iter().filter_map(warning).collect()
+    }
+
+    /// Whether the configuration says that this host reaches the address by its own routes.
+    fn is_own(&self, address: IpAddr) -> bool {
+        let own = [&self.filter.protect, &self.announce, &self.announce_via_default];
+        own.into_iter().flatten().any(|it| !is_default(*it) && it.contains(&address))
+    }
+
     /// Fails if the range holds the address of a peer, outside the networks that this host reaches by its own routes.
     pub(crate) fn check_range(&self, range: IpNet) -> Result<IpNet, String> {
-        let own = [&self.filter.protect, &self.announce, &self.announce_via_default];
         for peer in &self.peers {
             let PeerKind::Encrypted { endpoint: Some(endpoint), .. } = &peer.kind else { continue };
             let Some(address) = endpoint.literal().map(|it| it.ip()) else { continue };
-            let is_own = |network: &IpNet| !is_default(*network) && network.contains(&address);
-            if range.contains(&address) && !own.into_iter().flatten().any(is_own) {
+            if range.contains(&address) && !self.is_own(address) {
                 return Err(format!(
                     "holds {address}, where {} calls its peer {}; narrow the range, or list the peer's network in `protect`",
                     Plain(&self.name),

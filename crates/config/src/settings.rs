@@ -74,6 +74,8 @@ impl Settings {
         config.filter.origins = Some(policy.origins.clone());
         config.tenants.clone_from(&policy.tenants);
         config.add_classes(&policy.classes);
+        config.ranges.extend(&policy.ranges);
+        config.exit_check.extend(policy.exit_check.iter().filter(|_| file.exit_check.is_empty()));
         if let Some(member) = member {
             config.add_networks(&member.announce, &member.announce_via_default);
         }

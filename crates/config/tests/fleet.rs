@@ -44,6 +44,7 @@ fn the_manuals_inventory_gives_each_node_its_addresses_settings_and_peers() {
     let desk = Desk::new();
     assert_eq!(desk.write(example()), Ok(Written { new: 3, ..Written::default() }));
     let expected = r#"# Written by `neap fleet`. Edit the inventory, not this file.
+ranges = ["10.126.0.0/16", "192.168.7.0/24", "fd00:7e::/64"]
 name = "fra-01"
 id = 1
 addresses = ["fd00:7e::1/64", "10.126.0.1/16"]
@@ -350,10 +351,10 @@ fn an_exit_node_may_announce_its_default_routes_and_nothing_else_inside_them() {
 #[test]
 fn the_files_of_every_release_open_whole() {
     let releases: [(_, &[&str]); 4] = [
-        ("1788d2f", &["changed site", "changed may_announce"]),
-        ("723cb1e", &[]),
-        ("0d14617", &[]),
-        ("6485eab", &[]),
+        ("1788d2f", &["changed site", "changed may_announce", "changed ranges"]),
+        ("723cb1e", &["changed ranges"]),
+        ("0d14617", &["changed ranges"]),
+        ("6485eab", &["changed ranges"]),
     ];
     for (release, gains) in releases {
         let (desk, released) = (Desk::new(), PathBuf::from("../daemon/tests/released").join(release));
@@ -509,4 +510,42 @@ fn all_nodes_get_the_same_tenants_and_overlapping_ones_change_nothing() {
     let error = desk.write(&format!("{inventory}config.tenant = []")).unwrap_err();
     assert!(error.contains("must enforce the same tenants"), "{error}");
     assert_eq!(desk.config("b").tenants, b);
+}
+
+/// Two nodes with keys. The second has this `config`, and is called at 10.1.2.9.
+fn pair(head: &str, config: &str) -> String {
+    let key = |number| neap_config::keys::PublicKey([number; 32]);
+    format!(
+        "networks = ['10.126.0.0/16']\n{head}\n[[node]]\nname = 'a'\npublic_key = '{}'\n\
+         [[node]]\nname = 'b'\npublic_key = '{}'\nendpoint = '10.1.2.9'\n{config}\n[[tunnel]]\na = 'a'\nb = 'b'\n",
+        key(1),
+        key(2)
+    )
+}
+
+#[test]
+fn the_ranges_are_worked_out_without_default_routes_endpoints_or_what_a_node_refuses() {
+    let ranges = |head: &str| {
+        let desk = Desk::new();
+        let announced =
+            "['0.0.0.0/0', '10.1.0.0/16', '10.1.7.0/24', '10.44.0.0/16', '10.44.1.0/24', '30.0.0.0/24']";
+        desk.write(&pair(head, &format!("config.announce = {announced}"))).unwrap();
+        Vec::from_iter(desk.config("a").ranges.iter().map(ToString::to_string)).join(" ")
+    };
+    assert_eq!(ranges(""), "10.1.7.0/24 10.44.0.0/16 10.126.0.0/16");
+    assert_eq!(ranges("config.accept = ['0.0.0.0/0']"), "10.1.7.0/24 10.44.0.0/16 10.126.0.0/16 30.0.0.0/24");
+    assert_eq!(ranges("config.protect = ['10.44.2.0/24']"), "10.1.7.0/24 10.44.1.0/24 10.126.0.0/16");
+    assert_eq!(ranges("ranges = ['10.64.0.0/10']"), "10.64.0.0/10");
+    assert_eq!(ranges("config.ranges = ['10.64.0.0/10']"), "10.64.0.0/10");
+    assert_eq!(ranges("ranges = []"), "");
+}
+
+#[test]
+fn a_range_around_an_endpoint_is_refused_unless_the_callers_protect_that() {
+    let error = Desk::new().write(&pair("ranges = ['10.0.0.0/8']", "")).unwrap_err();
+    assert!(
+        error.contains("fleet.toml:2:") && error.contains("holds 10.1.2.9, where a calls its peer b"),
+        "{error}"
+    );
+    Desk::new().write(&pair("ranges = ['10.0.0.0/8']\nconfig.protect = ['10.1.0.0/16']", "")).unwrap();
 }

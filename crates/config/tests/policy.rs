@@ -424,5 +424,20 @@ fn the_last_releases_fleet_keeps_its_files_and_its_format_until_it_asks() {
         after.in_force.policy.as_ref().map(|it| (it.format, it.version)),
         Some((Format::Directory, 4))
     );
-    assert_eq!(after.in_force.changes_from(&before.in_force).unwrap(), [""; 0]);
+    assert_eq!(after.in_force.changes_from(&before.in_force).unwrap(), ["changed ranges"]);
+}
+
+#[test]
+fn only_the_second_format_carries_ranges_and_targets_and_the_first_leaves_them_to_the_files() {
+    for (format, in_file) in [(1, 1), (2, 0)] {
+        let head = "ranges = ['10.0.0.0/8']\nexit_check = ['192.0.2.53']\n";
+        let desk = Desk::new();
+        let policy = desk.policy(
+            &(head.to_owned() + &chain(2).replace("[policy]", &format!("[policy]\nformat = {format}"))),
+        );
+        let file = desk.config("n1");
+        assert_eq!([file.ranges.len(), file.exit_check.len()], [in_file; 2]);
+        let joined = Settings::new(file, Some(policy)).in_force;
+        assert_eq!([joined.ranges.len(), joined.exit_check.len()], [1; 2]);
+    }
 }

@@ -44,9 +44,7 @@ pub use types::meter::{
     Arrival, Bursts, Count, Ended, Flow, HIGH_SHARE, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender,
     Unyielding, Waited,
 };
-pub use types::record::{
-    Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, MAX_WITHDRAWN, PrefixDigest, Record, Roles,
-};
+pub use types::record::{Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, PrefixDigest, Record, Roles};
 #[cfg(feature = "rivals")]
 pub use types::rivals::CostRule;
 pub use types::rivals::Reading;

@@ -184,7 +184,6 @@ fn record(node: NodeId) -> Message {
         prefixes,
         roles: None,
         site: None,
-        withdrawn: Vec::new(),
         unknown: vec![],
     })
 }

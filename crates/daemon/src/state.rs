@@ -65,9 +65,6 @@ impl Store {
         }
         store.with(|state| state.list_unguarded(config));
         store.with(|state| state.follow_guards(&config.record().prefixes));
-        if config.state_dir.as_deref().is_some_and(Path::is_dir) {
-            store.with(|state| state.token = state.token.or_else(|| getrandom::u64().ok()));
-        }
         let state = store.with(|state| state.clone());
         (store, state)
     }
@@ -286,8 +283,7 @@ mod tests {
             memory: serde_json::from_value(serde_json::json!({
                 "own_ways": {"routes": [{"network": "10.2.0.0/24", "interface": "lan", "gateway": "10.6.0.1"}], "uplinks": ["eth0"]},
                 "covered": {"10.2.0.0/24": 8}, "in_use": ["10.0.0.0/8"], "backed": ["10.2.0.0/24"], "returning": ["10.1.0.0/24"],
-                "ways": {"10.2.0.0/24": "direct"}, "held": ["10.2.0.0/24"], "listed": ["10.3.0.0/24"], "lost": ["10.3.0.0/24"],
-                "long_lost": vec![7; 32], "own": ["10.3.0.0/24"], "withdrawn": ["10.4.0.0/24"],
+                "ways": {"10.2.0.0/24": "direct"}, "held": ["10.2.0.0/24"], "listed": ["10.3.0.0/24"],
             }))
             .unwrap(),
             outline: "name = 'fra'\nid = 1\n".into(),
@@ -297,7 +293,6 @@ mod tests {
             host,
             nodes_follow_guards: true,
             lists_unguarded: true,
-            token: Some(u64::MAX),
             public_key: Some("key".into()),
         };
         let [first, second] = [1, 2].map(|id| Store::open(Some(&dir), NodeId(id)));

@@ -23,8 +23,6 @@ pub struct Intent {
     pub shared: Option<Shared>,
     /// Where encrypted peers must be reached by the host's own routes, though the overlay has a route or a guard there.
     pub bypassed: Option<BTreeSet<IpNet>>,
-    /// The prefixes that `announce_table` has lost and that the operator gives up. `None` stands for all of them.
-    pub forgotten: Vec<Option<IpNet>>,
     /// Other nodes' prefixes that seem not to be in this node's networks. With an address, that machine in one of those
     /// networks has sent a packet for the prefix here. Without, the prefix is a lost node's own address.
     pub returning: BTreeSet<(IpNet, Option<IpAddr>)>,
@@ -62,8 +60,6 @@ pub struct Inheritance {
     /// The node's addresses that another node had too.
     pub shared_addresses: BTreeSet<IpAddr>,
     pub peers: Peers,
-    /// See [`neap_core::Roles::token`].
-    pub token: Option<u64>,
 }
 
 /// Why the host is to be guarded without a daemon.

@@ -35,16 +35,8 @@ pub struct Memory {
     pub ways: BTreeMap<IpNet, Way>,
     /// Those of them that have been the host's own addresses.
     pub held: BTreeSet<IpNet>,
-    /// What `announce_table` lists, or has lost without the operator's word.
+    /// What is announced from `announce_table`.
     pub listed: BTreeSet<IpNet>,
-    /// Those of them that it has lost, and the digest of the lost ones that were too many to list.
-    pub lost: BTreeSet<IpNet>,
-    pub long_lost: [u8; 32],
-    /// All that this node announces or lists as lost, and what has lately left that on the operator's word.
-    pub own: BTreeSet<IpNet>,
-    pub withdrawn: Vec<IpNet>,
-    /// A digest of the id of the machine on which this state was first kept.
-    pub machine: Option<u64>,
 }
 
 /// Interfaces are known by their names here, as their indices change at a boot.

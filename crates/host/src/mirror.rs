@@ -59,11 +59,6 @@ impl Route {
     pub fn is_connected(&self) -> bool {
         self.gateway.is_none() && matches!(self.protocol.into(), RouteProtocol::Kernel | RouteProtocol::Ra)
     }
-
-    /// Whether an operator made it, rather than the kernel or a routing daemon.
-    pub fn is_static(&self) -> bool {
-        matches!(self.protocol.into(), RouteProtocol::Boot | RouteProtocol::Static)
-    }
 }
 
 struct Entry {
@@ -119,10 +114,6 @@ impl Mirror {
             }
             _ => NextHops::is_about_one(notice) && self.routes.keys().any(|it| it.next_hop_object.is_some()),
         }
-    }
-
-    pub fn has_next_hop_object(&self, id: u32) -> bool {
-        !self.objects.hops(id).is_empty()
     }
 
     /// The live next hops of the route that the host would take to the address. It need not be a mirrored one.

@@ -42,8 +42,7 @@ impl OuterPackets {
             return None;
         }
         let cover = |it: &Outer| {
-            let end = IpNet::from(it.remote);
-            filter.check(end).ok()?;
+            let end = Some(IpNet::from(it.remote)).filter(|_| !filter.is_attached(it.remote))?;
             Some((end, outwards(end).find(|&it| !is_default(it) && routes.has(it))?.prefix_len()))
         };
         let covered: BTreeMap<_, _> = self.all.iter().filter_map(cover).collect();

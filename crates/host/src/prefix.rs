@@ -4,17 +4,13 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
+pub use neap_packet::outwards;
 
 /// All addresses of IPv4, and of IPv6.
 pub const EVERYTHING: [IpNet; 2] = [
     IpNet::new_assert(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0),
     IpNet::new_assert(IpAddr::V6(Ipv6Addr::UNSPECIFIED), 0),
 ];
-
-/// The prefix and all around it, the longest first.
-pub fn outwards(prefix: IpNet) -> impl Iterator<Item = IpNet> + Clone {
-    std::iter::successors(Some(prefix), IpNet::supernet)
-}
 
 /// The two prefixes that are one bit longer. A single address has none.
 pub fn halves(prefix: IpNet) -> impl Iterator<Item = IpNet> {

@@ -5,12 +5,10 @@
 
 mod client_marks;
 mod full_table;
-mod listing;
 mod probes;
 mod trial;
 mod usage;
 mod ways_out;
-mod withdrawals;
 mod witnesses;
 
 use std::cmp::Reverse;
@@ -25,9 +23,7 @@ use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use self::client_marks::ClientMarks;
-use self::listing::{Listing, Source};
 use self::ways_out::Asker;
-use self::withdrawals::Withdrawals;
 use super::interfaces::Interfaces;
 use super::mirror::{GONE_AFTER_DUMPS, LOCAL_TABLE, Mirror, Route};
 use super::netlink::{Netlink, family};
@@ -101,12 +97,6 @@ impl Scope {
     }
 }
 
-/// The id itself is confidential, so its halves are folded together.
-fn machine() -> Option<u64> {
-    let id = u128::from_str_radix(std::fs::read_to_string("/etc/machine-id").ok()?.trim(), 16).ok()?;
-    Some((id >> 64 ^ id) as u64)
-}
-
 fn is_main_default(route: &Route) -> bool {
     route.table == MAIN_TABLE && is_default(route.prefix)
 }
@@ -117,22 +107,15 @@ pub struct Subnets {
     mirror: Mirror,
     ways: Ways,
     pub client_marks: ClientMarks,
-    listing: Listing,
-    withdrawals: Withdrawals,
-    /// See [`neap_core::Roles::token`].
-    token: Option<u64>,
-    /// It takes the place of that if the state is not kept.
-    run_token: Option<u64>,
-    /// See [`Memory::machine`].
-    machine: Option<u64>,
+    /// What is announced from `announce_table`, and what is there without a carrier.
+    listed: BTreeSet<IpNet>,
+    dead: BTreeSet<IpNet>,
     /// The parts of suspended networks for which the kernel still uses a route that has no carrier.
     pub stranded: BTreeSet<IpNet>,
     /// The parts of the announced networks that the host has a way to.
     pub served: BTreeSet<IpNet>,
     /// The interfaces that the working routes lead to.
     relied_on: BTreeSet<u32>,
-    /// The interfaces that have lately lost an address, and perhaps their routes with it.
-    stripped: BTreeSet<u32>,
     /// The mirror or an interface has changed since the last review.
     changed: bool,
     next_review: Time,
@@ -145,46 +128,24 @@ pub struct Subnets {
 }
 
 impl Subnets {
-    pub fn recall(now: Time, memory: &Memory, token: Option<u64>) -> Self {
-        // A copy of the state on another machine gives another token, so that it withdraws nothing of the original's.
-        let machine = machine();
-        let token = token.map(|it| it ^ memory.machine.zip(machine).map_or(0, |(first, this)| first ^ this));
+    pub fn recall(memory: &Memory) -> Self {
         Self {
-            machine: memory.machine.or(machine),
             ways: Ways::recall(memory),
-            listing: Listing::recall(now, memory),
-            withdrawals: Withdrawals::recall(memory),
+            listed: memory.listed.clone(),
             client_marks: ClientMarks::recall(memory),
-            token,
-            run_token: getrandom::u64().ok(),
             ..Self::default()
         }
     }
 
     pub fn remember(&self, memory: &mut Memory) {
         self.ways.remember(memory);
-        memory.machine = self.machine;
         self.client_marks.remember(memory);
-        self.listing.remember(memory);
-        self.withdrawals.remember(memory);
-    }
-
-    /// Withdraws a prefix that `announce_table` has lost, or without one all of them.
-    pub fn forget(&mut self, prefix: Option<IpNet>) {
-        self.listing.forget(prefix);
-        (self.changed, self.next_review) = (true, Time(0));
+        memory.listed.clone_from(&self.listed);
     }
 
     pub fn notice(&mut self, notice: &Message) {
-        let is_in_doubt = match notice {
-            Message::DelAddress(address) => {
-                self.stripped.extend(self.scope.announce_table.map(|_| address.header.index));
-                // It may have been the source of a route on any interface.
-                true
-            }
-            _ => self.mirror.is_put_in_doubt_by(notice),
-        };
-        if is_in_doubt {
+        // An address may have been the source of a route on any interface.
+        if matches!(notice, Message::DelAddress(_)) || self.mirror.is_put_in_doubt_by(notice) {
             self.invalidate();
         }
         self.changed |= match notice {
@@ -316,14 +277,8 @@ impl Subnets {
         // No notice tells of the end of such a table, so it is looked for at every chance.
         self.changed = !by_full_table.is_empty() || self.client_marks.is_waiting();
         self.review_announce(&routes, &by_full_table, interfaces);
-        self.review_table(now, &routes, config, interfaces);
-        let trimmed = self.listing.trim();
-        let listed = self.listing.announced.keys().chain(self.listing.lost.keys()).copied();
-        self.withdrawals.review(now, config.record().prefixes.into_iter().chain(listed).collect(), &trimmed);
+        self.review_table(&routes, config);
         self.find_stranded(&routes);
-        if self.reads_due == 0 {
-            self.stripped.clear();
-        }
         Ok(())
     }
 
@@ -371,54 +326,37 @@ impl Subnets {
         for (route, _) in routes.iter().filter(|(route, alive)| !alive && !is_default(route.prefix)) {
             let networks = self.scope.reached_by(route).into_iter().filter(|_| route.table == MAIN_TABLE);
             let lost = networks.filter(|it| self.ways.suspended.contains(it) && it.contains(&route.prefix));
-            if lost.count() > 0 || self.listing.lost.contains_key(&route.prefix) {
+            if lost.count() > 0 || self.dead.contains(&route.prefix) {
                 self.stranded.insert(route.prefix);
             }
         }
     }
 
-    fn review_table(
-        &mut self,
-        now: Time,
-        routes: &[(Route, bool)],
-        config: &Config,
-        interfaces: &Interfaces,
-    ) {
-        let Some(table) = config.announce_table else { return self.listing = Listing::default() };
+    fn review_table(&mut self, routes: &[(Route, bool)], config: &Config) {
         let configured: BTreeSet<_> = config.record().prefixes.into_iter().collect();
         let room = MAX_PREFIXES - configured.len();
-        let own: BTreeSet<IpNet> = interfaces.addresses_outside(0).map(IpNet::from).collect();
-        let (mut live, mut dead) = (BTreeMap::new(), Vec::new());
-        for (route, alive) in routes.iter().filter(|it| self.scope.lists(&it.0)) {
-            let &Route { prefix, interface, next_hop_object, .. } = route;
-            let is_operators = route.is_static() && !own.contains(&prefix);
-            if !alive {
-                dead.push(prefix);
-            } else if !configured.contains(&prefix) {
-                live.insert(prefix, Source { interface, next_hop_object, is_operators });
-            }
-        }
-        let has_failed = |source: &Source| {
-            source.interface.is_some_and(|it| !interfaces.is_running(it) || self.stripped.contains(&it))
-                || source.next_hop_object.is_some_and(|id| !self.mirror.has_next_hop_object(id))
+        let found = |is_alive: bool| {
+            let routes = routes.iter().filter(|it| it.1 == is_alive && self.scope.lists(&it.0));
+            &BTreeSet::from_iter(routes.map(|it| it.0.prefix)) - &configured
         };
-        let listing = &mut self.listing;
-        let before: BTreeSet<_> = listing.announced.keys().copied().collect();
-        let left_out = listing.review(now, &live, room, has_failed);
-        listing
-            .lost
-            .extend(dead.into_iter().filter(|it| !listing.announced.contains_key(it)).map(|it| (it, now)));
-        listing.lost.retain(|prefix, _| !configured.contains(prefix) && !is_default(*prefix));
-        self.served.extend(listing.announced.keys());
+        let (live, dead) = (found(true), found(false));
+        // A prefix in use is not displaced, and a network goes before a single address.
+        let mut ranked = Vec::from_iter(live.iter().copied());
+        ranked.sort_by_key(|it| (!self.listed.contains(it), it.prefix_len() == it.max_prefix_len()));
+        let before = std::mem::replace(&mut self.listed, ranked.into_iter().take(room).collect());
+        self.dead = dead.difference(&live).copied().take(MAX_PREFIXES).collect();
+        self.served.extend(&self.listed);
 
+        let Some(table) = config.announce_table else { return };
+        let left_out = live.len() - self.listed.len();
         if !std::mem::replace(&mut self.overfull, left_out > 0) && left_out > 0 {
             tracing::warn!(
                 "announce_table {table}: only {room} routes are announced, as a node may have {MAX_PREFIXES} \
                  prefixes. New ones wait for room; use shorter ones"
             );
         }
-        let gone = before.iter().filter(|it| !listing.announced.contains_key(it)).count();
-        let new = listing.announced.len() + gone - before.len();
+        let gone = before.difference(&self.listed).count();
+        let new = self.listed.len() + gone - before.len();
         if new + gone > 0 {
             tracing::info!("announce_table {table}: announcing {new} more, withdrawing {gone}");
         }
@@ -426,25 +364,22 @@ impl Subnets {
 
     /// Every network that the node announces or has suspended, but for those behind the default route.
     pub fn networks(&self) -> impl Iterator<Item = IpNet> {
-        self.scope.announce.iter().chain(self.listing.announced.keys()).copied()
+        self.scope.announce.iter().chain(&self.listed).copied()
     }
 
     pub fn suspended(&self) -> Vec<IpNet> {
-        self.ways.suspended.iter().chain(self.listing.lost.keys()).copied().collect()
+        self.ways.suspended.iter().chain(&self.dead).copied().collect()
     }
 
     /// What the node announces. `config` is that of the last refresh.
     pub fn record(&self, config: &Config) -> Record {
         let configured = config.announce.iter().filter(|it| !self.ways.suspended.contains(it));
-        let mut record = config.record_with(configured.chain(self.listing.announced.keys()).copied());
-        let (roles, mut lost) = (record.roles.get_or_insert_default(), self.listing.long_lost);
-        lost.extend(self.suspended());
-        roles.lost = Some(lost).filter(|&it| it != PrefixDigest::default());
-        roles.suspended = roles.lost.is_some();
-        // A node with a new token cannot withdraw what its last run announced. That is right if it has a table, which may
-        // not be filled yet, and no memory of it. The configuration alone needs no memory.
-        roles.token = self.token.or(config.announce_table.and(self.run_token));
-        record.withdrawn = self.withdrawals.hidden_by(lost);
+        let mut record = config.record_with(configured.chain(&self.listed).copied());
+        let (roles, mut lost) = (record.roles.get_or_insert_default(), PrefixDigest::default());
+        lost.extend(self.ways.suspended.iter().copied());
+        // Nothing tells whether a route has left a table because its network is lost.
+        roles.suspended = config.announce_table.is_some() || !self.ways.suspended.is_empty();
+        roles.lost = Some(lost).filter(|_| roles.suspended && config.announce_table.is_none());
         record
     }
 }

@@ -21,9 +21,6 @@ pub struct HostView {
     pub tunnel_ends: Vec<IpAddr>,
     /// The prefixes that must not take the host's default route.
     pub guards: Vec<IpNet>,
-    /// The prefixes that `announce_table` has lost, and whether it has lost more than are listed.
-    pub lost: BTreeSet<IpNet>,
-    pub has_unlisted_losses: bool,
 }
 
 impl HostView {
@@ -40,10 +37,6 @@ impl HostView {
         }
         if let Some(guards) = facts.guards {
             self.guards = guards;
-        }
-        if let Some(memory) = facts.memory {
-            self.has_unlisted_losses = memory.long_lost != [0; 32];
-            self.lost = memory.lost;
         }
     }
 

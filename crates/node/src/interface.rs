@@ -117,7 +117,6 @@ pub enum HostRequest {
     Shared(Shared),
     Bypassed(BTreeSet<IpNet>),
     Reached(Vec<(IpAddr, IpAddr)>),
-    ForgetLost(Option<IpNet>),
 }
 
 /// A question for [`neap_history::Archive::recall`].

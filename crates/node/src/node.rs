@@ -294,9 +294,6 @@ impl Node {
         self.prefixes.reconfigure(&config);
         self.policies.enforce_tenants(&self.cx, &config);
         self.cx.plane.traffic.classes.configure(&config.classes);
-        if let Some((old, new)) = self.cx.config.policy.clone().zip(config.policy.as_ref()) {
-            self.prefixes.forget_taken_networks(&mut self.cx, now, &old, new);
-        }
         self.cx.config = config;
         self.follow_config(now);
         self.policies.reconfigure(&mut self.cx, now, &self.peers);
@@ -334,10 +331,9 @@ impl Node {
             roles.drained = self.drains.is_node_drained() || self.shutdown.has_begun();
             // An exit's clients stay through a stop, so that must not hide a drain from them.
             roles.stopping = !self.drains.is_news(now) && self.shutdown.has_begun();
-            // A node that has not been told its networks has not given them up, so the others keep their guards.
+            // A node that has not been told its networks has not given them up.
             if self.cx.config.lacks_its_networks() {
                 (roles.suspended, roles.lost) = (true, None);
-                record.withdrawn.clear();
             }
             if self.policies.is_uninstructed(&self.cx.config) {
                 record.prefixes.truncate(roles.addresses.into());

@@ -9,8 +9,8 @@
 //! For the same reason it is left for a nearer one only after [`LASTING`].
 //! While a node has a prefix as its own address, nodes that announce it as a network do not count.
 //!
-//! A prefix that no node serves stays the overlay's for as long as the rule in [`guards`] says, or the fleet's
-//! policy [lists](Directory::set_listed) it.
+//! A prefix that no node serves stays the overlay's by the rule in [`guards`], or as the fleet's policy
+//! [lists](Directory::set_listed) it. One inside a declared range needs neither, and is dropped when it is withdrawn.
 
 mod conflicts;
 mod entry;
@@ -18,7 +18,7 @@ mod guards;
 mod recall;
 mod remembered;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 
 use foldhash::{HashMap, HashSet};
@@ -28,20 +28,20 @@ use neap_core::{DARK, MAX_FOREIGN_PREFIXES, MAX_PREFIXES, Metric, NodeId, Record
 pub use self::conflicts::{Conflict, ConflictKind};
 pub use self::entry::{Change, RESTARTING};
 use self::entry::{Entry, Role, SETTLING};
-pub use self::guards::{Guards, Holding, Owner};
-pub use self::remembered::{AWAIT, Recollection};
+pub use self::guards::Guards;
+pub use self::remembered::{AWAIT, LINGER, Recollection};
 use self::remembered::{NEIGHBOURS_ANSWER, Recall};
 use crate::anycast::{Anycast, Standing};
-use crate::filter::{Filter, Refusal, is_default, longest_default};
-use crate::prefix_table::{PrefixTable, Service, Slot};
+use crate::filter::{Filter, Refusal, is_default};
+use crate::prefix_table::{Lapse, PrefixTable, Service, Slot};
 
 /// A packet that was delivered here just before its prefix was withdrawn may come back from the host. Sent on, it
 /// would start a new trail. So for this long nothing enters here for that prefix.
 const VACANCY: Span = Span::secs(2);
 /// The way round a relay that restarts is over within this time.
 const LASTING: Span = Span::secs(12);
-/// Past so many guards for prefixes that a node does not serve, those are merged. It may lose all that it has, and still
-/// withdraw each one later.
+/// Past so many guards for prefixes that a node does not serve, those are merged. That leaves room for a node that loses
+/// all that it has.
 const MAX_WITHHELD: usize = 2 * MAX_PREFIXES;
 
 /// Keeps a [`PrefixTable`] up to date, with work in proportion to what changed.
@@ -59,6 +59,8 @@ pub struct Directory {
     merged: BTreeSet<NodeId>,
     /// See [`Self::set_listed`].
     listed: BTreeSet<IpNet>,
+    /// The lost prefixes inside the ranges, in the order in which their senders are to get errors.
+    lingering: VecDeque<(Time, IpNet)>,
     /// The host's own rules for prefixes, which a merged guard must obey too.
     filter: Filter,
     /// How many prefixes there are in `nodes` and `withheld` together.
@@ -104,6 +106,7 @@ impl Directory {
             mergeable: BTreeSet::new(),
             merged: BTreeSet::new(),
             listed: BTreeSet::new(),
+            lingering: VecDeque::new(),
             filter: Filter::default(),
             claims: 0,
             drained: BTreeSet::new(),
@@ -167,11 +170,16 @@ impl Directory {
         self.entries.get(&prefix).is_some_and(|entry| entry.may_serve(node))
     }
 
-    /// Whether any node that this run has heard of announces the prefix, or has suspended it.
-    pub fn knows(&self, prefix: IpNet) -> bool {
-        self.entries
-            .get(&prefix)
-            .is_some_and(|entry| entry.present_claimants().any(|node| !self.is_unheard(node)))
+    /// Whether a record that this run has heard lists the prefix.
+    pub fn is_announced(&self, prefix: IpNet) -> bool {
+        let is_word =
+            |entry: &Entry, node| entry.role(node) != Some(Role::Suspended) && !self.is_unheard(node);
+        self.entries.get(&prefix).is_some_and(|it| it.present_claimants().any(|node| is_word(it, node)))
+    }
+
+    /// Whether the prefix is the overlay's, and not only for having been announced once.
+    pub fn is_current(&self, prefix: IpNet) -> bool {
+        self.entries.get(&prefix).is_some_and(|entry| !entry.is_withdrawn())
     }
 
     /// Whether the prefix is the overlay's, if only on the last run's word.
@@ -212,11 +220,12 @@ impl Directory {
     }
 
     /// Replaces the prefixes that are the overlay's by the fleet's policy, whether or not a node has ever announced them.
+    /// The host keeps the guard of one that leaves the list.
     pub fn set_listed(&mut self, listed: BTreeSet<IpNet>) {
         for &prefix in listed.symmetric_difference(&self.listed) {
             let entry = self.entries.entry(prefix).or_default();
             entry.is_listed = listed.contains(&prefix);
-            entry.orphaned &= entry.is_listed;
+            entry.orphaned |= !entry.is_listed;
             self.dirty.insert(prefix);
         }
         self.listed = listed;
@@ -231,20 +240,9 @@ impl Directory {
         &self.listed
     }
 
-    /// The default routes that are guarded on any account but this node's own.
-    pub fn guarded_defaults(&self) -> impl Iterator<Item = IpNet> {
-        let lengths = |all: IpNet| (0..=longest_default(all.addr().is_ipv4())).map(move |it| all.subnets(it));
-        let all = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];
-        all.into_iter().flat_map(lengths).flatten().flatten().filter(|prefix| {
-            self.entries.get(prefix).is_some_and(|entry| {
-                entry.is_listed || entry.orphaned || entry.claimants().any(|node| node != self.me)
-            })
-        })
-    }
-
-    /// Says which networks this node's addresses lie in. No exit is sent anything for those.
-    pub fn set_own_addresses(&mut self, addresses: &[IpNet]) {
-        self.table.set_own_networks(addresses);
+    /// Says which networks this node's addresses lie in, and which ranges are declared. No exit is sent anything for those.
+    pub fn set_space(&mut self, addresses: &[IpNet], ranges: &BTreeSet<IpNet>) {
+        self.table.set_space(addresses, ranges);
         self.refiltered = true;
     }
 
@@ -287,20 +285,22 @@ impl Directory {
         self.stopping.remove(&node);
         self.recall.unheard.remove(&node);
         let mut guards = self.guards.remove(&node).unwrap_or_default();
-        let had: BTreeSet<_> = guards.prefixes().collect();
+        let had: BTreeSet<_> = guards.all().collect();
         let mut roles = Vec::new();
         if let Some(record) = record {
             self.drained.extend(record.roles.filter(|roles| roles.drained).map(|_| node));
             self.stopping.extend(record.roles.filter(|roles| roles.stopping).map(|_| node));
-            guards = guards.hear(record);
-            roles.extend(guards.latest.prefixes.iter().map(|&prefix| (prefix, Role::Suspended)));
+            guards.hear(record);
+            guards.withdrawn.retain(|&it| !self.table.is_in_range(it));
+            roles.extend(guards.prefixes.iter().map(|&prefix| (prefix, Role::Suspended)));
             // Of a prefix that is listed twice, the first place counts.
             let listed = record.prefixes.iter().map(IpNet::trunc).enumerate().rev();
             roles.extend(listed.map(|(position, prefix)| (prefix, Role::of(record, position, prefix))));
         }
         // Of several roles for one prefix, the last is kept.
-        let mut roles: BTreeMap<_, _> =
-            guards.prefixes().map(|prefix| (prefix, Role::Absent)).chain(roles).collect();
+        let idle = guards.prefixes.iter().map(|&prefix| (prefix, Role::Absent));
+        let withdrawn = guards.withdrawn.iter().map(|&prefix| (prefix, Role::Withdrawn));
+        let mut roles: BTreeMap<_, _> = withdrawn.chain(idle).chain(roles).collect();
         let count = roles.len();
         roles.retain(|&prefix, role| {
             let Err(why) = check(prefix) else { return true };
@@ -315,7 +315,7 @@ impl Directory {
             }
         });
         let has_all = roles.len() == count;
-        guards.retain(|_, prefix| has_all || roles.contains_key(&prefix));
+        guards.retain(|prefix| has_all || roles.contains_key(&prefix));
         if node != self.me && (record.is_some() || !roles.is_empty()) {
             self.guards.insert(node, guards);
         }
@@ -334,9 +334,18 @@ impl Directory {
     }
 
     /// Lifts guards at the operator's request. Set the node's record again next: what that announces comes back.
-    pub fn forget(&mut self, node: NodeId, mut is_meant: impl FnMut(Option<&Owner>, IpNet) -> bool) {
+    pub fn forget(&mut self, node: NodeId, mut is_meant: impl FnMut(IpNet) -> bool) {
         if let Some(guards) = self.guards.get_mut(&node) {
-            guards.retain(|owner, prefix| !is_meant(owner, prefix));
+            guards.retain(|prefix| !is_meant(prefix));
+        }
+    }
+
+    /// Drops all that is known of a node. The host keeps its guards, which are then on nobody's account.
+    pub fn retire(&mut self, node: NodeId) {
+        let guards = self.guards.remove(&node).unwrap_or_default();
+        self.set_record(node, None, |_| true);
+        for prefix in guards.all().filter(|&it| !self.table.is_in_range(it)) {
+            self.entries.entry(prefix).or_default().orphaned = true;
         }
     }
 
@@ -345,8 +354,8 @@ impl Directory {
         idle.sort_unstable();
         let Some(guards) = self.guards.get_mut(&node) else { return };
         guards.merge(&idle, |it| self.filter.may_guard(it));
-        let role = |prefix| self.entries.get(&prefix).and_then(|it| it.role(node)).unwrap_or(Role::Absent);
-        let roles = guards.prefixes().map(|prefix| (prefix, role(prefix))).collect();
+        let role = |prefix| self.entries.get(&prefix).and_then(|it| it.role(node)).unwrap_or(Role::Withdrawn);
+        let roles = guards.all().map(|prefix| (prefix, role(prefix))).collect();
         let has_record = self.has_record(node);
         let before = self.release(node);
         self.nodes.extend(has_record.then(|| (node, Vec::new())));
@@ -406,6 +415,13 @@ impl Directory {
             self.restored.iter().map(|&it| IpNet::from(it)).filter(|it| self.recall.inherited.contains(it)),
         );
         self.recall.may_expire = !self.recall.inherited.is_empty();
+    }
+
+    /// Has the next refresh refuse the lost prefixes inside the ranges whose repair has taken too long.
+    pub fn end_lingering(&mut self, now: Time) {
+        let ended = self.lingering.partition_point(|it| now >= it.0);
+        self.dirty
+            .extend(self.lingering.drain(..ended).map(|it| it.1).filter(|it| self.entries.contains_key(it)));
     }
 
     /// Whether the next refresh may have to choose between nodes. If not, it asks of a metric only whether there is a route.
@@ -504,6 +520,10 @@ impl Directory {
             if moved || is_news {
                 report(prefix, state);
             }
+            if is_news && state == Change::Unreachable && self.table.is_in_range(prefix) {
+                entry.lingers_until = now + LINGER;
+                self.lingering.push_back((entry.lingers_until, prefix));
+            }
             let is_lost_address = chosen.is_none() && entry.is_owned();
             if is_lost_address {
                 self.table.note_returning(prefix);
@@ -525,7 +545,15 @@ impl Directory {
                 is_vacant || entry.is_listed || entry.claimants().next().is_some() || is_inherited();
             let is_leaving = |node| self.drained.contains(&node) && !self.stopping.contains(&node);
             let standby = entry.choose_standby(now, self.me, self.table.stranded(), is_leaving, metric);
-            changed |= self.table.set(prefix, is_kept.then_some(Slot { service, speakers, standby }));
+            let lapse = match state {
+                _ if entry.is_withdrawn() && !is_vacant => Lapse::Withdrawn,
+                Change::Suspended if !is_vacant && self.table.is_in_range(prefix) => Lapse::Refused,
+                Change::Unreachable if now >= entry.lingers_until && self.table.is_in_range(prefix) => {
+                    Lapse::Refused
+                }
+                _ => Lapse::None,
+            };
+            changed |= self.table.set(prefix, is_kept.then_some(Slot { service, speakers, standby, lapse }));
             match entry.announcers() {
                 0 | 1 => self.shared.remove(&prefix),
                 _ => self.shared.insert(prefix),

@@ -67,6 +67,11 @@ pub fn is_default(prefix: IpNet) -> bool {
     prefix.prefix_len() <= longest_default(prefix.addr().is_ipv4())
 }
 
+/// The prefix and all around it, the longest first.
+pub fn outwards(prefix: IpNet) -> impl Iterator<Item = IpNet> + Clone {
+    std::iter::successors(Some(prefix), IpNet::supernet)
+}
+
 /// The network's first address plus the id, if it reaches that far.
 pub fn numbered(network: IpNet, node: NodeId) -> Option<IpAddr> {
     let address: IpAddr = match network.network() {

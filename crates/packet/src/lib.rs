@@ -46,11 +46,13 @@ mod view;
 
 pub use class::{Class, ClassId, ClassTotal, Classes, Contradiction, LARGEST_VNI, Match, first_hidden};
 pub use directory::{
-    AWAIT, Change, Conflict, ConflictKind, Directory, Guards, Holding, Owner, RESTARTING, Recollection,
+    AWAIT, Change, Conflict, ConflictKind, Directory, Guards, LINGER, RESTARTING, Recollection,
 };
 pub use dissect::{Dissection, FlowHeaders, Wrapper};
 pub use fate::Fate;
-pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, longest_default, numbered};
+pub use filter::{
+    Filter, Origins, PRIVATE, Refusal, is_default, is_routable, longest_default, numbered, outwards,
+};
 pub use header::{DataPacket, Header, ShortTag, Slots, Trail, contents};
 pub use ip::{FiveTuple, IpPacket, checksum};
 pub use limit::RateLimit;

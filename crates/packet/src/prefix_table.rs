@@ -35,6 +35,16 @@ pub(crate) enum Service {
     Lost,
 }
 
+/// Whether a prefix that no node serves is past repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lapse {
+    None,
+    /// It lies in a range and so has no guard route, and its senders are to get errors.
+    Refused,
+    /// No node claims it any more. It only keeps its traffic from the exits.
+    Withdrawn,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Slot {
     pub service: Service,
@@ -42,6 +52,7 @@ pub(crate) struct Slot {
     pub speakers: SmallVec<[NodeId; 4]>,
     /// The node for the traffic that is [`Stranded`] on its way to the one that serves it.
     pub standby: Option<NodeId>,
+    pub lapse: Lapse,
 }
 
 /// The longest-prefix table of the overlay, this node's own prefixes among them.
@@ -49,7 +60,9 @@ pub(crate) struct Slot {
 pub struct PrefixTable {
     me: Option<NodeId>,
     slots: PrefixMap<Slot>,
-    /// The networks of this node's addresses. All that is in them is the overlay's, so no exit stands in for them.
+    /// The declared ranges.
+    ranges: PrefixMap<()>,
+    /// Those and the networks of this node's addresses. All that is in them is the overlay's, so no exit stands in for them.
     own_networks: PrefixMap<()>,
     /// See [`Self::take_returning`]. Every copy of the table adds to the same set.
     returning: Arc<Mutex<Returning>>,
@@ -101,14 +114,23 @@ impl PrefixTable {
         if let Service::By(node) = slot.service { Some((node, slot.standby)) } else { None }
     }
 
-    /// The longest prefix around the address, whether or not a node serves it.
-    pub fn prefix_of(&self, address: IpAddr) -> Option<IpNet> {
-        self.slots.longest(address).map(|(length, _)| IpNet::new_assert(address, length).trunc())
+    fn longest_claimed(&self, address: IpAddr) -> Option<(u8, &Slot)> {
+        self.slots.cover(address).rfind(|(_, slot)| slot.lapse != Lapse::Withdrawn)
     }
 
-    /// Whether the longest prefix around the address has lost its nodes, so that only a wider one may serve it.
+    /// The longest prefix around the address that is not withdrawn, whether or not a node serves it.
+    pub fn prefix_of(&self, address: IpAddr) -> Option<IpNet> {
+        self.longest_claimed(address).map(|(length, _)| IpNet::new_assert(address, length).trunc())
+    }
+
+    /// Whether that prefix has lost its nodes, so that only a wider one may serve it.
     pub fn has_lost(&self, address: IpAddr) -> bool {
-        self.slots.longest(address).is_some_and(|(_, slot)| slot.service == Service::Lost)
+        self.longest_claimed(address).is_some_and(|(_, slot)| slot.service == Service::Lost)
+    }
+
+    /// Whether the prefix lies in a declared range.
+    pub fn is_in_range(&self, prefix: IpNet) -> bool {
+        self.ranges.cover(prefix.addr()).next().is_some_and(|(length, ())| length <= prefix.prefix_len())
     }
 
     /// Whether the address is in a prefix that a repair may bring back.
@@ -147,9 +169,9 @@ impl PrefixTable {
         self.broadcasts.contains(&address)
     }
 
-    /// Of each prefix around the address, the widest first.
+    /// Of each prefix around the address that is not past repair, the widest first.
     fn services(&self, address: IpAddr) -> impl Iterator<Item = Service> {
-        self.slots.cover(address).map(|(_, slot)| slot.service)
+        self.slots.cover(address).filter(|(_, slot)| slot.lapse == Lapse::None).map(|(_, slot)| slot.service)
     }
 
     /// Whether node `me` takes a packet with this source that entered the overlay at `ingress`.
@@ -250,8 +272,9 @@ impl PrefixTable {
         self.note_change();
     }
 
-    pub(crate) fn set_own_networks(&mut self, addresses: &[IpNet]) {
-        self.own_networks = addresses.iter().copied().collect();
+    pub(crate) fn set_space(&mut self, addresses: &[IpNet], ranges: &BTreeSet<IpNet>) {
+        self.ranges = ranges.iter().copied().collect();
+        self.own_networks = addresses.iter().chain(ranges).copied().collect();
         self.note_change();
     }
 

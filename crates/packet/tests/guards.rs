@@ -1,11 +1,11 @@
-//! A guard goes only on its owner's word. These tests judge by what the directory tells the kernel.
+//! A guard goes only on the operator's word. These tests judge by what the directory tells the kernel.
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr};
 
 use ipnet::IpNet;
-use neap_core::{MAX_PREFIXES, Metric, NodeId, Record, Roles, Time};
-use neap_packet::{Change, Directory, Filter, Guards, Recollection, Refusal};
+use neap_core::{MAX_PREFIXES, Metric, NodeId, Record, Roles, Span, Time};
+use neap_packet::{Change, Directory, Filter, Guards, LINGER, Recollection, Refusal};
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 
@@ -20,12 +20,12 @@ fn host(number: u32) -> IpNet {
 const LAN: &str = "192.168.4.0/24";
 const GATEWAY: NodeId = NodeId(4);
 
-/// A node's name, the last byte of its address, and its token.
-type Machine = (&'static str, u32, Option<u64>);
+/// A node's name, and the last byte of its address.
+type Machine = (&'static str, u32);
 
-fn record((name, address, token): Machine, networks: &[IpNet], lost: &[IpNet]) -> Record {
+fn record((name, address): Machine, networks: &[IpNet], lost: &[IpNet]) -> Record {
     let (suspended, lost) = (!lost.is_empty(), Some(lost.iter().copied().collect()));
-    let roles = Some(Roles { addresses: 1, suspended, lost, token, ..Roles::default() });
+    let roles = Some(Roles { addresses: 1, suspended, lost, ..Roles::default() });
     Record { name: name.into(), prefixes: [&[host(address)], networks].concat(), roles, ..Record::default() }
 }
 
@@ -55,7 +55,7 @@ impl Host {
         for node in old.guarded_nodes() {
             let guards = old.guards(node).unwrap();
             self.0.restore_guards(node, guards.clone());
-            let (prefixes, addresses) = (old.prefixes(node), &guards.latest.owner.addresses);
+            let (prefixes, addresses) = (old.prefixes(node), &guards.addresses);
             let known =
                 Recollection { prefixes, addresses, suspended: old.suspended(node), was_reachable: true };
             self.0.recall(node, known, |_| Ok(()));
@@ -69,64 +69,52 @@ impl Host {
     }
 }
 
-/// Whether the LAN is guarded after records of these machines with one id, each with the LAN or without it.
-fn is_guarded_after(records: &[(Machine, bool)]) -> bool {
-    let mut host = Host::new();
-    for &(machine, has_lan) in records {
-        host.hear(GATEWAY, Some(&record(machine, &[net(LAN)][..has_lan.into()], &[])));
-    }
-    host.covers(net(LAN))
-}
-
 #[test]
-fn a_twin_lifts_nothing_even_if_it_has_announced_the_prefix_itself() {
-    let gateway = ("gate", 4, Some(1));
-    let (with_copied_disk, with_same_name) = (("new", 5, Some(1)), ("gate", 5, Some(2)));
-    let (with_same_address, without_token) = (("new", 4, Some(2)), ("new", 5, None));
-    for twin in [("new", 5, Some(2)), with_copied_disk, with_same_name, with_same_address, without_token] {
-        assert!(is_guarded_after(&[(gateway, true), (twin, false)]), "{twin:?}");
-        assert!(is_guarded_after(&[(gateway, true), (twin, true), (twin, false)]), "{twin:?}");
-        assert!(!is_guarded_after(&[(gateway, true), (twin, false), (gateway, false)]), "{twin:?}");
+fn a_withdrawn_prefix_keeps_its_guard_unless_a_range_has_it() {
+    for (range, stays) in [("192.168.0.0/16", false), (LAN, false), ("192.168.4.0/25", true)] {
+        let mut host = Host::new();
+        host.0.set_space(&[], &[net(range)].into());
+        host.hear(NodeId(9), Some(&record(("exit", 9), &[net("0.0.0.0/0")], &[])));
+        host.hear(GATEWAY, Some(&record(("gate", 4), &[net(LAN)], &[])));
+        host.hear(GATEWAY, Some(&record(("gate", 4), &[], &[])));
+        assert_eq!(host.1.contains(&net(LAN)), stays, "{range}");
+        assert_eq!(host.0.table().lookup([192, 168, 4, 1].into()), None);
     }
 }
 
 #[test]
-fn a_node_keeps_its_say_through_a_new_name_a_new_address_or_a_relay_that_drops_its_token() {
-    for later in [("other", 4, Some(1)), ("gate", 5, Some(1)), ("gate", 4, None)] {
-        assert!(!is_guarded_after(&[(("gate", 4, Some(1)), true), (later, false)]), "{later:?}");
-    }
+fn a_prefix_keeps_its_guard_when_it_leaves_the_policy_or_its_node_the_fleet() {
+    let (mut host, listed) = (Host::new(), net("192.168.5.0/24"));
+    host.0.set_listed([listed].into());
+    host.hear(GATEWAY, Some(&record(("gate", 4), &[net(LAN)], &[])));
+    host.0.set_listed(BTreeSet::new());
+    host.0.retire(GATEWAY);
+    host.refresh();
+    assert!(host.1.contains(&listed) && host.1.contains(&net(LAN)));
+    assert_eq!(host.0.guarded_nodes().count(), 0);
 }
 
 #[test]
-fn a_node_that_has_lost_its_state_or_is_renamed_without_a_token_withdraws_only_what_it_has_announced_since() {
-    for later in [("gate", 4, Some(2)), ("other", 4, None)] {
-        let before = (("gate", 4, Some(1)), true);
-        assert!(is_guarded_after(&[before, (later, false)]), "{later:?}");
-        assert!(!is_guarded_after(&[before, (later, true), (later, false)]), "{later:?}");
+fn the_senders_to_a_lost_prefix_in_a_range_get_errors_only_once_a_repair_is_overdue() {
+    let (mut host, inside) = (Host::new(), [192, 168, 4, 1].into());
+    host.0.set_space(&[], &[net("192.168.0.0/16")].into());
+    host.hear(GATEWAY, Some(&record(("gate", 4), &[net(LAN)], &[])));
+    host.0.touch(GATEWAY);
+    for (since, is_awaited) in [(Span::ZERO, true), (LINGER - Span(1), true), (LINGER, false)] {
+        host.0.end_lingering(Time(0) + since);
+        host.0.refresh(Time(0) + since, |_| Metric::INFINITE, |_, _| {});
+        assert_eq!(host.0.table().awaits(inside), is_awaited);
     }
 }
 
 #[test]
 fn what_a_twin_has_displaced_goes_to_no_exit_and_is_not_the_twins_to_send_from() {
     let (mut host, inside) = (Host::new(), [192, 168, 4, 1].into());
-    host.hear(NodeId(9), Some(&record(("exit", 9, None), &[net("0.0.0.0/0")], &[])));
-    host.hear(GATEWAY, Some(&record(("gate", 4, None), &[net(LAN)], &[])));
-    host.hear(GATEWAY, Some(&record(("new", 5, None), &[], &[])));
+    host.hear(NodeId(9), Some(&record(("exit", 9), &[net("0.0.0.0/0")], &[])));
+    host.hear(GATEWAY, Some(&record(("gate", 4), &[net(LAN)], &[])));
+    host.hear(GATEWAY, Some(&record(("new", 5), &[], &[])));
     assert_eq!(host.0.table().lookup(inside), None);
     assert!(!host.0.table().accepts(NodeId(1), GATEWAY, inside));
-}
-
-#[test]
-fn a_standby_does_not_withdraw_for_a_gateway_whose_record_has_expired() {
-    let (mut host, standby) = (Host::new(), ("standby", 5, None));
-    host.hear(GATEWAY, Some(&record(("gate", 4, None), &[net(LAN)], &[])));
-    host.hear(GATEWAY, None);
-    host.hear(NodeId(5), Some(&record(standby, &[net(LAN)], &[])));
-    host.hear(NodeId(5), Some(&record(standby, &[], &[])));
-    assert!(host.covers(net(LAN)));
-    host.0.forget(GATEWAY, |_, _| true);
-    host.hear(GATEWAY, None);
-    assert!(!host.covers(net(LAN)));
 }
 
 #[test]
@@ -135,7 +123,7 @@ fn of_the_hosts_reasons_to_refuse_a_prefix_only_its_operators_rules_lift_the_gua
     for (why, stays) in
         [(Attached, true), (Endpoint, true), (Origin, true), (NotAccepted, false), (Protected, false)]
     {
-        let (mut host, record) = (Host::new(), record(("gate", 4, None), &[net(LAN), net("0.0.0.0/0")], &[]));
+        let (mut host, record) = (Host::new(), record(("gate", 4), &[net(LAN), net("0.0.0.0/0")], &[]));
         host.hear(GATEWAY, Some(&record));
         host.0.set_checked_record(GATEWAY, Some(&record), |_| Err(why));
         host.refresh();
@@ -151,7 +139,7 @@ fn containers_that_come_and_go_for_ever_stay_guarded_by_a_bounded_list_that_keep
     for (round, running) in containers.chunks(500).enumerate() {
         let lost = [&containers[..round * 500], &[net(LAN)]].concat();
         let lan = &[net(LAN)][..(round == 0).into()];
-        node.hear(GATEWAY, Some(&record(("gate", 4, None), &[running, lan].concat(), &lost)));
+        node.hear(GATEWAY, Some(&record(("gate", 4), &[running, lan].concat(), &lost)));
         assert!(node.1.len() <= 3 * MAX_PREFIXES);
     }
     assert!(containers.iter().all(|&it| node.covers(it)) && node.1.contains(&net(LAN)));
@@ -165,9 +153,12 @@ enum Step {
         machine: usize,
         networks: BTreeSet<u8>,
         lost: BTreeSet<u8>,
-        has_token: bool,
     },
     Expires {
+        machine: usize,
+    },
+    /// The operator has all that is on an id's account forgotten.
+    Forgotten {
         machine: usize,
     },
     Restart,
@@ -175,29 +166,37 @@ enum Step {
 
 fn step() -> impl Strategy<Value = Step> {
     let networks = || btree_set(0_u8..6, 0..4);
-    let says = (0_usize..5, networks(), networks(), any::<bool>())
-        .prop_map(|(machine, networks, lost, has_token)| Step::Says { machine, networks, lost, has_token });
-    prop_oneof![6 => says, 1 => (0_usize..5).prop_map(|machine| Step::Expires { machine }), 1 => Just(Step::Restart)]
+    let says = (0_usize..5, networks(), networks()).prop_map(|(machine, networks, lost)| Step::Says {
+        machine,
+        networks,
+        lost,
+    });
+    prop_oneof![6 => says, 1 => (0_usize..5).prop_map(|machine| Step::Expires { machine }), 1 => Just(Step::Restart),
+        1 => (0_usize..5).prop_map(|machine| Step::Forgotten { machine })]
 }
 
 proptest! {
     /// Five machines share two ids.
     #[test]
-    fn exactly_what_some_machine_has_announced_and_not_withdrawn_is_guarded(steps in vec(step(), 1..40)) {
+    fn exactly_what_some_machine_has_announced_since_it_was_forgotten_is_guarded(steps in vec(step(), 1..40)) {
         let network = |number: &u8| IpNet::new_assert([192, 168, *number, 0].into(), 24);
         let id = |machine| NodeId(2 + machine as u16 % 2);
-        let (mut node, mut owned) = (Host::new(), [const { BTreeSet::<IpNet>::new() }; 5]);
+        let (mut node, mut owned) = (Host::new(), [const { BTreeSet::<IpNet>::new() }; 2]);
         for step in steps {
             match step {
-                Step::Says { machine, networks, lost, has_token } => {
-                    let who = (["a", "b", "c", "d", "e"][machine], machine as u32, has_token.then_some(machine as u64));
+                Step::Says { machine, networks, lost } => {
+                    let who = (["a", "b", "c", "d", "e"][machine], machine as u32);
                     let [networks, lost] = [networks, lost].map(|it| Vec::from_iter(it.iter().map(network)));
                     let record = record(who, &networks, &lost);
-                    owned[machine].retain(|it| lost.contains(it));
-                    owned[machine].extend(&record.prefixes);
+                    owned[machine % 2].extend(&record.prefixes);
                     node.hear(id(machine), Some(&record));
                 }
                 Step::Expires { machine } => node.hear(id(machine), None),
+                Step::Forgotten { machine } => {
+                    owned[machine % 2].clear();
+                    node.0.forget(id(machine), |_| true);
+                    node.hear(id(machine), None);
+                }
                 Step::Restart => node.restart(),
             }
             prop_assert_eq!(&node.1, &owned.iter().flatten().copied().collect());
@@ -213,9 +212,9 @@ proptest! {
         let may_guard = |it: IpNet| !it.contains(&host(protected));
         let all: BTreeSet<_> = prefixes.into_iter().map(sized).filter(|&it| may_guard(it)).collect();
         let (served, idle): (Vec<_>, Vec<_>) = all.iter().partition(|it| it.prefix_len() == 30);
-        let mut guards = Guards::default().hear(&Record { prefixes: Vec::from_iter(all.clone()), ..Record::default() });
+        let mut guards = Guards { prefixes: all.clone(), ..Guards::default() };
         guards.merge(&idle, may_guard);
-        let after: BTreeSet<_> = guards.prefixes().collect();
+        let after: BTreeSet<_> = guards.all().collect();
         prop_assert!(all.iter().all(|it| after.iter().any(|guard| guard.contains(it))));
         prop_assert!(after.iter().all(|&it| may_guard(it)) && served.iter().all(|it| after.contains(it)));
         prop_assert!(after.len() <= served.len() + idle.len().div_ceil(2).max(12));

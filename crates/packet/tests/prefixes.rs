@@ -147,8 +147,8 @@ fn the_nearest_announcer_serves_without_flapping() {
 }
 
 #[test]
-fn a_withdrawn_prefix_is_gone_but_a_forgotten_nodes_is_only_unreachable() {
-    for (after, expected) in [(Some(Vec::new()), Change::Gone), (None, Change::Unreachable)] {
+fn a_withdrawn_prefix_is_refused_at_once_but_a_lost_nodes_is_only_unreachable() {
+    for (after, expected) in [(Some(Vec::new()), Change::Suspended), (None, Change::Unreachable)] {
         let (mut directory, mut changes) = (Directory::new(NodeId(1)), Vec::new());
         for prefixes in [Some(vec![net("10.0.0.0/8")]), after] {
             directory.set_prefixes(NodeId(2), prefixes);

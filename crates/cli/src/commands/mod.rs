@@ -133,7 +133,7 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Check(file) => {
             let config = Config::load(&file.config)?;
-            config.warnings().iter().for_each(warn);
+            config.warnings().iter().chain(&config.range_warnings()).for_each(warn);
             let id = if config.lacks_id() { "from the policy".into() } else { config.id.to_string() };
             let seeds = config.seeds.as_ref().map(|it| format!(", seeds: {}", it.len())).unwrap_or_default();
             let (file, name, peers) = (file.config.display(), &config.name, config.peers.len());
@@ -198,7 +198,7 @@ fn forgotten(Forgotten { prefixes, listed, shared }: Forgotten) -> String {
     let head = if listed.is_empty() && shared.is_empty() { "forgotten" } else { "forgotten in part" };
     let fates = [
         (prefixes, "now follows the host's other routes"),
-        (listed, "stays refused, as the policy lists it; take it out of the inventory, and run `neap apply`"),
+        (listed, "stays refused, as the policy lists it or it lies in `ranges`; take it out of there first"),
         (shared, "stays refused, as another node has announced it too; forget that one as well"),
     ];
     let lines =

@@ -59,7 +59,10 @@ impl Survey {
         lines.extend(self.rivals(new));
         lines.extend(self.held.as_ref().and_then(|held| unguarded(held, new)));
         if self.held.as_ref().is_some_and(Policy::lists_an_exit) && !new.lists_an_exit() {
-            lines.push("it lists no exit, so clients may send their Internet traffic unencrypted".into());
+            lines.push(
+                "it lists no exit, so clients refuse their Internet traffic until `neap forget` on each"
+                    .into(),
+            );
         }
         let doubts = self.held.iter().flat_map(|held| without_a_way(held, new, &announced));
         Check { hazards: lines, doubts: doubts.chain(self.unknown_keys(new, &revoked)).collect() }

@@ -127,6 +127,9 @@ impl Source<'_> {
             far_ends: member.peers_in_order(&members).into_iter().map(|(far, ..)| far).collect(),
         });
         warnings.extend(reach::check(&joined.collect::<Vec<_>>(), &networks).map_err(at_node)?);
+        let nodes = Vec::from_iter(members.iter().zip(claims.iter().map(|it| &it.0)));
+        let format = signing.as_ref().map(|it| it.format);
+        let declared = self.declare(&inventory, &networks, &nodes, format, &mut texts)?;
         let mut table = claims::table(&networks, &admitted);
         let mut policy = None;
         if let Some((raw, signing)) = inventory.policy.as_ref().zip(signing) {
@@ -135,7 +138,8 @@ impl Source<'_> {
                 let addresses = &config.addresses[networks.len()..];
                 Entry { config, addresses, is_revoked: node.revoked, revoked_interfaces }
             });
-            let mut body = self.roster(raw, entries, last, &ids.doors, revoked_keys)?.to_string()
+            let mut body = declared
+                + &self.roster(raw, entries, last, &ids.doors, revoked_keys)?.to_string()
                 + &std::mem::take(&mut table);
             if has_directory {
                 body += &inventory.directory(&members, claims.iter().map(|it| &it.0));

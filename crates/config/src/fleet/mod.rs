@@ -9,6 +9,7 @@ mod files;
 mod ids;
 mod inventory;
 mod members;
+mod ranges;
 mod reach;
 mod revoked_keys;
 mod roster;

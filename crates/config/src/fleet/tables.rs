@@ -12,6 +12,9 @@ use crate::source::Text;
 pub struct Inventory {
     #[serde(default)]
     pub networks: Vec<Text>,
+    pub ranges: Option<Vec<Text>>,
+    #[serde(default)]
+    pub exit_check: Vec<Text>,
     pub interface: Option<String>,
     #[serde(default)]
     pub config: Table,

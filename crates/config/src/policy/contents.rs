@@ -15,6 +15,7 @@ use super::directory::{Directory, Leg, RawPlace};
 use super::envelope::{Endorsement, Envelope, Format, digest, pack, unpack, verify};
 use super::signer::Signer;
 use crate::classes::RawClass;
+use crate::exit_check::ExitCheck;
 use crate::keys::PublicKey;
 use crate::source::{Error, Source, Text, read};
 use crate::tenants::RawTenant;
@@ -41,6 +42,8 @@ pub struct Policy {
     pub directory: Option<Directory>,
     /// It allows the revoked nodes nothing.
     pub origins: Arc<Origins>,
+    pub ranges: Vec<IpNet>,
+    pub exit_check: Vec<ExitCheck>,
     pub classes: Vec<Class>,
     pub tenants: Vec<Tenant>,
     /// Each with the node's name, which is empty if the inventory no longer has it.
@@ -89,6 +92,10 @@ struct RawPolicy {
     revoked_prefixes: BTreeMap<Text, Vec<Text>>,
     #[serde(default)]
     lifted: Lifted,
+    #[serde(default)]
+    ranges: Vec<Text>,
+    #[serde(default)]
+    exit_check: Vec<Text>,
     nodes: BTreeMap<Text, RawMember>,
     directory: Option<BTreeMap<Text, RawPlace>>,
     may_announce: BTreeMap<Text, Vec<Text>>,
@@ -238,6 +245,8 @@ impl Source<'_> {
             origins: Arc::new(Origins { revoked, ..self.origins(&raw.may_announce)? }),
             classes: self.signed_classes(&raw.class, Some(&tenants))?,
             tenants,
+            ranges: self.ranges(&raw.ranges)?,
+            exit_check: self.exit_check(&raw.exit_check)?,
             revoked_ids,
             revoked_keys,
             revoked_prefixes,

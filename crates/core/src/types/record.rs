@@ -4,8 +4,6 @@ use ipnet::IpNet;
 
 /// The most prefixes that one node may announce.
 pub const MAX_PREFIXES: usize = 1024;
-/// The most prefixes that a record may name as [withdrawn](Record::withdrawn).
-pub const MAX_WITHDRAWN: usize = 256;
 /// The most prefixes that a node keeps for all other nodes together, including those that their records leave
 /// out for now (see [`Roles::suspended`]).
 pub const MAX_FOREIGN_PREFIXES: usize = 1 << 20;
@@ -21,9 +19,6 @@ pub struct Record {
     pub roles: Option<Roles>,
     /// The node's site, which is empty if it has none. It is optional on the wire too.
     pub site: Option<String>,
-    /// Some prefixes that the node has withdrawn although [`Roles::lost`] seems to have them, in order. Version 0.3.0 sends
-    /// none, and drops them as a relay.
-    pub withdrawn: Vec<IpNet>,
     /// The items that a later version has added, as they were on the wire. Relays pass them on.
     pub unknown: Vec<u8>,
 }
@@ -32,12 +27,6 @@ impl Record {
     /// Whether a prefix that the record leaves out may be one that its node has lost its way to, and so is not withdrawn.
     pub fn may_have_lost(&self, prefix: IpNet) -> bool {
         self.roles.is_some_and(|roles| roles.suspended && roles.lost.is_none_or(|lost| lost.may_have(prefix)))
-            && self.withdrawn.binary_search(&prefix).is_err()
-    }
-
-    /// How many prefixes it counts for against [`MAX_FOREIGN_PREFIXES`].
-    pub(crate) fn size(&self) -> usize {
-        self.prefixes.len() + self.withdrawn.len()
     }
 }
 
@@ -54,9 +43,6 @@ pub struct Roles {
     pub drained: bool,
     /// It is stopping, and may be back in a moment. A node that has only just been drained does not say so.
     pub stopping: bool,
-    /// A random number that the node keeps for as long as it remembers what it has announced. It tells two nodes with one
-    /// id apart. Version 0.3.0 sends none, and drops it as a relay.
-    pub token: Option<u64>,
     /// A digest of the tenants that the node enforces, if it has any. Version 0.3.0 drops this too.
     pub tenants: Option<u64>,
 }
@@ -120,14 +106,5 @@ mod tests {
         let digest: PrefixDigest = hosts.clone().chain([network(0), network(1)]).collect();
         assert!(hosts.into_iter().all(|host| digest.may_have(host)));
         assert!((0..=255).filter(|&number| digest.may_have(network(number))).eq([0, 1]));
-    }
-
-    #[test]
-    fn a_record_tells_withdrawn_addresses_from_lost_ones_however_many_it_has_lost() {
-        let host = |number: u8| IpNet::new_assert([10, 2, 0, number].into(), 32);
-        let roles =
-            Some(Roles { suspended: true, lost: Some((0..200).map(host).collect()), ..Roles::default() });
-        let record = Record { roles, withdrawn: (200..=255).map(host).collect(), ..Record::default() };
-        assert!((0..=255).filter(|&number| record.may_have_lost(host(number))).eq(0..200));
     }
 }

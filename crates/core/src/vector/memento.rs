@@ -52,7 +52,7 @@ impl Vector {
         let dest = &self.dests[slot];
         let recalled = self.recalled.0.remove(&dest.id).filter(|whole| whole.edition == dest.edition);
         if let Some((edition, record)) = recalled.map(|whole| (whole.edition, whole.into_record()))
-            && self.has_room_for(record.size())
+            && self.has_room_for(record.prefixes.len())
         {
             self.replace_record(slot, Some((edition, record)));
         }

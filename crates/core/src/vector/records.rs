@@ -12,9 +12,7 @@ use super::dest::Dest;
 use super::slots::Slot;
 use super::{Urgency, Vector};
 use crate::wire::{Message, RecordPart};
-use crate::{
-    Edition, Event, LinkId, MAX_FOREIGN_PREFIXES, MAX_PREFIXES, MAX_WITHDRAWN, NodeId, Record, Time,
-};
+use crate::{Edition, Event, LinkId, MAX_FOREIGN_PREFIXES, MAX_PREFIXES, NodeId, Record, Time};
 
 impl Dest {
     fn record(&self) -> Option<&Record> {
@@ -28,7 +26,7 @@ impl Dest {
     pub(super) fn record_parts(&self) -> impl Iterator<Item = Message> {
         self.record.iter().flat_map(move |(edition, record)| {
             let total = record.prefixes.len();
-            let part = move |offset: usize, prefixes: &[IpNet], withdrawn: &[IpNet], unknown: &[u8]| {
+            let part = move |offset: usize, prefixes: &[IpNet], unknown: &[u8]| {
                 Message::Record(RecordPart {
                     node: self.id,
                     edition: *edition,
@@ -38,19 +36,15 @@ impl Dest {
                     prefixes: prefixes.to_vec(),
                     roles: record.roles,
                     site: record.site.clone(),
-                    withdrawn: withdrawn.to_vec(),
                     unknown: unknown.to_vec(),
                 })
             };
-            // The header of their item takes the room of one. A record without prefixes is whole with its first part.
-            let withdrawn = record.withdrawn.chunks(RecordPart::PREFIXES - 1).take_while(move |_| total > 0);
             // Unknown items may need all of a part's room, so they go ahead in a part without prefixes.
-            let first =
-                (total == 0 || !record.unknown.is_empty()).then(|| part(0, &[], &[], &record.unknown));
+            let first = (total == 0 || !record.unknown.is_empty()).then(|| part(0, &[], &record.unknown));
             let listed = (0..total).step_by(RecordPart::PREFIXES).map(move |offset| {
-                part(offset, &record.prefixes[offset..total.min(offset + RecordPart::PREFIXES)], &[], &[])
+                part(offset, &record.prefixes[offset..total.min(offset + RecordPart::PREFIXES)], &[])
             });
-            first.into_iter().chain(withdrawn.map(move |it| part(0, &[], it, &[]))).chain(listed)
+            first.into_iter().chain(listed)
         })
     }
 }
@@ -155,10 +149,7 @@ impl Vector {
             }
             _ => Some(part).filter(|part| part.offset == 0),
         };
-        let fits = |whole: &RecordPart| {
-            (whole.prefixes.len()..=MAX_PREFIXES).contains(&whole.total.into())
-                && whole.withdrawn.len() <= MAX_WITHDRAWN
-        };
+        let fits = |whole: &RecordPart| (whole.prefixes.len()..=MAX_PREFIXES).contains(&whole.total.into());
         let Some(whole) = whole.filter(fits) else {
             self.counters.nonsense += 1;
             return;
@@ -176,7 +167,7 @@ impl Vector {
         };
         let Some(slot) = self.slot(whole.node).filter(asked) else { return };
         let (edition, record) = (whole.edition, whole.into_record());
-        if !self.has_room_for(record.size()) {
+        if !self.has_room_for(record.prefixes.len()) {
             self.counters.nonsense += 1;
             return;
         }
@@ -195,8 +186,8 @@ impl Vector {
         let dest = &mut self.dests[slot];
         let record = new.as_ref().map(|(_, record)| record);
         if dest.record() != record {
-            self.foreign_prefixes -= dest.record().map_or(0, Record::size);
-            self.foreign_prefixes += record.map_or(0, Record::size);
+            self.foreign_prefixes -= dest.record().map_or(0, |it| it.prefixes.len());
+            self.foreign_prefixes += record.map_or(0, |it| it.prefixes.len());
             self.events.push_back(Event::Record(dest.id));
         }
         dest.record = new.map(|(edition, record)| (edition, Arc::new(record)));

@@ -122,8 +122,6 @@ pub struct RecordPart {
     pub prefixes: Vec<IpNet>,
     pub roles: Option<Roles>,
     pub site: Option<String>,
-    /// The parts that have these come first, and have no other prefixes.
-    pub withdrawn: Vec<IpNet>,
     /// See [`Record::unknown`]. Only those of a record's first part count.
     pub unknown: Vec<u8>,
 }
@@ -219,19 +217,16 @@ impl RecordPart {
     /// The types of the items after the prefixes.
     const ROLES: u8 = 1;
     const SITE: u8 = 2;
-    const TOKEN: u8 = 3;
-    const WITHDRAWN: u8 = 4;
     const TENANTS: u8 = 8;
 
     /// Adds the record's next part.
     pub(crate) fn append(&mut self, part: Self) {
         self.prefixes.extend(part.prefixes);
-        self.withdrawn.extend(part.withdrawn);
     }
 
     pub(crate) fn into_record(self) -> Record {
-        let Self { name, prefixes, roles, site, withdrawn, unknown, .. } = self;
-        Record { name, prefixes, roles, site, withdrawn, unknown }
+        let Self { name, prefixes, roles, site, unknown, .. } = self;
+        Record { name, prefixes, roles, site, unknown }
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
@@ -243,25 +238,19 @@ impl RecordPart {
         out.varint(self.total);
         out.varint(self.prefixes.len() as u64);
         self.prefixes.iter().for_each(|&prefix| put_prefix(out, prefix));
-        if let Some(Roles { addresses, suspended, lost, drained, stopping, token, tenants }) = self.roles {
+        if let Some(Roles { addresses, suspended, lost, drained, stopping, tenants }) = self.roles {
             out.item(Self::ROLES, |out| {
                 out.varint(u32::from(addresses) << 1 | u32::from(suspended));
                 let flags = u8::from(drained) | u8::from(stopping) << 1;
                 out.extend((flags != 0 || lost.is_some()).then_some(flags));
                 out.extend(lost.into_iter().flat_map(|digest| digest.0));
             });
-            token.into_iter().for_each(|token| out.item(Self::TOKEN, |out| out.u64(token)));
             tenants.into_iter().for_each(|digest| out.item(Self::TENANTS, |out| out.u64(digest)));
         }
         if let Some(site) = &self.site {
             out.item(Self::SITE, |out| {
                 out.varint(site.len() as u64);
                 out.extend_from_slice(site.as_bytes());
-            });
-        }
-        if !self.withdrawn.is_empty() {
-            out.item(Self::WITHDRAWN, |out| {
-                self.withdrawn.iter().for_each(|&prefix| put_prefix(out, prefix))
             });
         }
         out.extend_from_slice(&self.unknown);
@@ -276,7 +265,7 @@ impl RecordPart {
         let (node, edition, name) = (body.node()?, Edition(body.u32()?), text(body)?);
         let (offset, total, count) = (body.varint()?, body.varint()?, body.varint::<u8>()?);
         let prefixes = (0..count).map(|_| prefix(body)).collect::<Decoded<_>>()?;
-        let (mut roles, mut site, mut withdrawn, mut unknown) = (None, None, Vec::new(), Vec::new());
+        let (mut roles, mut site, mut unknown) = (None, None, Vec::new());
         while let Ok((kind, mut item)) = body.item() {
             if kind == Self::ROLES {
                 let word: u32 = item.varint()?;
@@ -293,21 +282,13 @@ impl RecordPart {
                 });
             } else if kind == Self::SITE {
                 site = Some(text(&mut item)?);
-            } else if let (Self::TOKEN, Some(roles)) = (kind, &mut roles) {
-                roles.token = Some(item.u64()?);
             } else if let (Self::TENANTS, Some(roles)) = (kind, &mut roles) {
                 roles.tenants = Some(item.u64()?);
-            } else if kind == Self::WITHDRAWN {
-                while !item.is_empty() {
-                    withdrawn.push(prefix(&mut item)?);
-                }
-            } else if ![Self::TOKEN, Self::TENANTS].contains(&kind)
-                && unknown.len() + item.0.len() + 3 <= Self::MOST_UNKNOWN
-            {
+            } else if kind != Self::TENANTS && unknown.len() + item.0.len() + 3 <= Self::MOST_UNKNOWN {
                 unknown.item(kind, |out| out.extend_from_slice(item.0));
             }
         }
-        Ok(Self { node, edition, name, offset, total, prefixes, roles, site, withdrawn, unknown })
+        Ok(Self { node, edition, name, offset, total, prefixes, roles, site, unknown })
     }
 }
 

@@ -45,7 +45,6 @@ pub fn join(net: &mut Net) -> Puppet {
         prefixes,
         roles: None,
         site: None,
-        withdrawn: vec![],
         unknown: vec![],
     };
     puppet.say(net, [Message::Record(record)]);

@@ -333,7 +333,6 @@ impl Dice {
             addresses: it.up_to(65_535) as u16,
             suspended: it.below(2) == 1,
             drained: it.below(2) == 1,
-            token: it.maybe(|it| it.u32().into()),
             ..Roles::default()
         });
         RecordPart {
@@ -345,7 +344,6 @@ impl Dice {
             prefixes,
             roles,
             site: None,
-            withdrawn: vec![],
             unknown: vec![],
         }
     }

@@ -424,7 +424,6 @@ fn an_edition_that_comes_back_is_fetched_again() {
         prefixes: Vec::new(),
         roles: None,
         site: None,
-        withdrawn: vec![],
         unknown: vec![],
     };
     puppet.heard.clear();

@@ -1,7 +1,7 @@
 //! Every node ends up with what each origin says about itself.
 
 use neap_core::wire::{Message, RecordPart, Update};
-use neap_core::{Edition, Event, MAX_PREFIXES, MAX_WITHDRAWN, NodeId, Record};
+use neap_core::{Edition, Event, MAX_PREFIXES, NodeId, Record};
 
 use crate::net::{Net, id, record};
 use crate::puppet::{Puppet, update};
@@ -19,8 +19,7 @@ fn everyone_has(net: &Net, record: &Record) -> bool {
 #[test]
 fn a_record_grows_changes_and_is_withdrawn_as_a_whole() {
     let mut net = chain();
-    let withdrawing = Record { withdrawn: record(9, MAX_WITHDRAWN as u16).prefixes, ..record(8, 1) };
-    for record in [record(7, MOST), record(8, 49), withdrawing, record(8, 0)] {
+    for record in [record(7, MOST), record(8, 49), record(8, 0)] {
         net.nodes[3].events.clear();
         net.nodes[0].router.set_record(net.now, record.clone());
         net.run_until(1_000, |net| everyone_has(net, &record));
@@ -68,19 +67,8 @@ fn a_record_returns_although_the_next_hop_never_forgot_it() {
     let mut net = Net::new(&[]);
     let mut relay = Puppet::join(&mut net, 0);
     let (far, edition) = (NodeId(7), Edition(5));
-    let Record { name, prefixes, roles, site, withdrawn, unknown } = record(7, 1);
-    let part = RecordPart {
-        node: far,
-        edition,
-        name,
-        offset: 0,
-        total: 1,
-        prefixes,
-        roles,
-        site,
-        withdrawn,
-        unknown,
-    };
+    let Record { name, prefixes, roles, site, unknown } = record(7, 1);
+    let part = RecordPart { node: far, edition, name, offset: 0, total: 1, prefixes, roles, site, unknown };
     let Message::Update(route) = update(far.0, 1_000) else { unreachable!() };
     // The edition is named once in an epoch, unless it changes.
     for edition in [Some(edition), None] {

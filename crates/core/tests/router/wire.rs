@@ -203,7 +203,6 @@ fn messages() -> Vec<(Message, &'static str)> {
         prefixes,
         roles: None,
         site: None,
-        withdrawn: vec![],
         unknown: vec![],
     };
     let outward = |purpose| Message::Probe(probe(purpose).into());
@@ -527,15 +526,11 @@ fn the_longest_messages_fit_a_segment() {
             lost: Some(neap_core::PrefixDigest([0xff; 32])),
             drained: true,
             stopping: true,
-            token: Some(u64::MAX),
             tenants: Some(u64::MAX),
         }),
         site: Some("s".repeat(MAX_NAME)),
-        withdrawn: vec![],
         unknown: vec![],
     };
-    let withdrawing = RecordPart { prefixes: vec![], withdrawn: part.prefixes[1..].to_vec(), ..part.clone() };
-    assert!(segment_bytes(&[Message::Record(withdrawing)]).len() <= MAX_SEGMENT);
     // These are relayed, so whatever a neighbour can send must fit, or it would block the outbox for ever.
     // A probe grows on its way, and `a_probe_that_outgrows_a_segment_blocks_nothing` covers that.
     let (link, cost) = (LinkId(u16::MAX), Metric::INFINITE);
@@ -637,7 +632,6 @@ fn a_records_roles_follow_its_prefixes_and_other_items_there_are_kept() {
         prefixes: vec![],
         roles,
         site: None,
-        withdrawn: vec![],
         unknown: vec![],
     };
     let (expected, mut found) = ([Message::Record(part)], Vec::new());
@@ -648,10 +642,11 @@ fn a_records_roles_follow_its_prefixes_and_other_items_there_are_kept() {
     part.roles.as_mut().unwrap().drained = true;
     let drained = [5, 14, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 2, 5, 1];
     assert_eq!(segment_bytes(&[Message::Record(part.clone())]), drained);
-    part.roles.as_mut().unwrap().token = Some(0x0107);
-    part.withdrawn.push("10.1.0.0/16".parse().unwrap());
+    // Version 0.4.1 has these two items, and gets them through any relay.
     let items = [3, 8, 0, 0, 0, 0, 0, 0, 1, 7, 4, 5, 145, 10, 1, 0, 0];
-    assert_eq!(segment_bytes(&[Message::Record(part)])[drained.len()..], items);
+    let mut found = Vec::new();
+    Message::decode_all(&[&[5, 14 + items.len() as u8], &drained[2..], &items].concat(), &mut found).unwrap();
+    assert_eq!(segment_bytes(&found)[drained.len()..], items);
 }
 
 #[test]
@@ -666,7 +661,6 @@ fn a_records_site_is_an_item_after_its_prefixes() {
         prefixes: vec![],
         roles: None,
         site,
-        withdrawn: vec![],
         unknown: vec![],
     };
     let (expected, mut found) = ([Message::Record(part)], Vec::new());

@@ -103,7 +103,6 @@ impl Kernel {
             HostRequest::Shared(shared) => self.intent.lock().shared = Some(shared),
             HostRequest::Bypassed(addresses) => self.intent.lock().bypassed = Some(addresses),
             HostRequest::Reached(reached) => *self.reached.lock() = reached,
-            HostRequest::ForgetLost(prefix) => self.intent.lock().forgotten.push(prefix),
         }
         let _ = self.wake.write(1);
     }

@@ -19,7 +19,7 @@ pub fn inheritance(state: &State, config: &Config) -> Inheritance {
     });
     let last = state.node.peers.paths.values().map(|path| IpAddr::from(*path.remote.ip()));
     let endpoints: BTreeSet<_> = configured.chain(last).map(|address| address.to_canonical()).collect();
-    let announced = state.node.nodes.values().flat_map(|node| Vec::from_iter(node.guards().prefixes()));
+    let announced = state.node.nodes.values().flat_map(|node| Vec::from_iter(node.guards().all()));
     // The policy may be newer than the state.
     let revoked =
         config.policy.iter().flat_map(|policy| &policy.revoked_prefixes).flat_map(|(node, prefixes)| {
@@ -40,6 +40,5 @@ pub fn inheritance(state: &State, config: &Config) -> Inheritance {
             reached: state.node.reached.values().copied().collect(),
             far_ends: Vec::new(),
         },
-        token: state.token,
     }
 }

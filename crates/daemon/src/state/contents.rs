@@ -24,8 +24,6 @@ pub struct State {
     pub nodes_follow_guards: bool,
     /// [`Saved::unguarded`] is complete.
     pub lists_unguarded: bool,
-    /// See [`neap_core::Roles::token`]. There is none if the state is not kept.
-    pub token: Option<u64>,
     /// It shows that a node with a new name and id is the same one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub public_key: Option<String>,
@@ -73,7 +71,7 @@ impl State {
     pub(super) fn for_new_id(mut self, config: &Config) -> Self {
         self.node.nodes.remove(&config.id.to_string());
         if self.is_of(config) {
-            return Self { token: None, ..self };
+            return self;
         }
         // A network around a peer must not cost the tunnel to it.
         let mut node = Saved { nodes: self.node.nodes, unguarded: self.node.unguarded, ..Saved::default() };

@@ -3,7 +3,7 @@
 use crate::{World, together};
 
 impl World {
-    fn amend(&self, node: usize, lines: &str) {
+    pub fn amend(&self, node: usize, lines: &str) {
         self.reload(node, &format!("{lines}\n{}", self.read(node, "toml"))).unwrap();
     }
 
@@ -98,7 +98,7 @@ fn what_may_announce_refuses_takes_no_default_route_and_a_node_that_has_left_is_
     assert!(why.contains("node2 announces 10.61.0.0/24") && why.contains("`may_announce`"), "{why}");
     assert!(why.contains("its traffic is refused"), "{why}");
     world.reload(2, &world.read(2, "toml").replace("'10.62.0.0/24', ", "")).unwrap();
-    world.until("a slip that is mended leaves nothing", || ways(&world)[2] == "default");
+    world.forget_withdrawn(1, "10.62.0.0/24");
 
     world.crash(2);
     world.until("it is unreachable", || world.status(1).unwrap().reachable == 0);

@@ -102,6 +102,7 @@ fn all_traffic_takes_the_exit_but_the_tunnels_own_and_answers_to_callers() {
         world.browses_by_the_exit();
 
         world.reload(3, &world.read(3, "toml").replace(ANY, "[]")).unwrap();
+        world.forget_withdrawn(1, "node3");
         world.until("the exit is given up", || !world.run(1, "ip rule; ip -6 rule").contains("proto 78"));
         assert_eq!(SERVERS.map(|it| world.way(1, it)), ["default"; 2]);
     }

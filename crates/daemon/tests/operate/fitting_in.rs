@@ -110,7 +110,9 @@ fn many_hosts_share_routes_that_are_guarded_and_come_apart() {
     assert_eq!(ways(&world), ["overlay"; 4]);
 
     world.reload(2, &world.read(2, "toml").replace(&hosts(255), &hosts(7))).unwrap();
-    world.until("one host is withdrawn", || ways(&world) == ["default", "overlay", "default", "overlay"]);
+    world.until("one host is withdrawn", || ways(&world) == ["refused", "overlay", "refused", "overlay"]);
+    world.neap(1, "forget node2");
+    assert_eq!(ways(&world), ["default", "overlay", "default", "overlay"]);
 }
 
 #[test]

@@ -139,11 +139,13 @@ fn a_new_daemon_tells_what_was_withdrawn_meanwhile_from_what_is_suspended() {
     world.run(3, &format!("ip address delete {HOST}/24 dev lo"));
     world.until("it is suspended", || world.neap(3, "status").contains("lost its way"));
     world.start(1);
-    world.until("one guard goes", || world.way(1, "10.71.0.7") == "default");
+    world.until("one is withdrawn", || {
+        world.try_neap(1, "why 10.71.0.7").is_err_and(|why| why.contains("node2 has withdrawn"))
+    });
     world.until("the other is explained", || {
         world.try_neap(1, &format!("why {HOST}")).is_err_and(|why| why.contains("node3 has lost its way"))
     });
-    world.until("it is refused", || world.way(1, HOST) == "refused");
+    world.until_refused(1, &[HOST, "10.71.0.7"]);
 }
 
 #[test]
@@ -181,7 +183,7 @@ fn a_client_keeps_its_exit_through_that_ones_restart_but_not_through_its_stop() 
 }
 
 #[test]
-fn a_network_that_is_taken_out_loses_its_guard_though_another_is_suspended() {
+fn a_network_that_is_taken_out_can_be_forgotten_though_another_is_suspended() {
     let _together = together();
     let world = star(["", "", "announce = ['10.70.0.0/24', '10.71.0.0/24']"]);
     world.run(3, "ip link add lan up type veth peer name far && ip link set far up");
@@ -190,6 +192,7 @@ fn a_network_that_is_taken_out_loses_its_guard_though_another_is_suspended() {
     world.run(3, "ip link delete lan");
     world.until("one is suspended", || world.way(1, "10.71.0.7") == "refused");
     world.reload(3, &world.read(3, "toml").replace("'10.70.0.0/24', ", "")).unwrap();
+    world.forget_withdrawn(1, "10.70.0.0/24");
     world.until("the other has left the overlay", || world.way(1, HOST) == "default");
     assert_eq!(world.way(1, "10.71.0.7"), "refused");
 }
@@ -520,6 +523,7 @@ fn with_absent_peer(client: &str, endpoint: &str) -> World {
     let world = crate::exits::network(client, "30.0.3.9");
     world.run(3, &format!("ip address add {HOST}/24 dev lo"));
     world.reload(3, &world.read(3, "toml").replace("'0.0.0.0/0', '::/0'", "'10.70.0.0/24'")).unwrap();
+    world.forget_withdrawn(1, "node3");
     world.until("the exit is gone", || {
         world.routes_to(1, "10.70.0.0/24") && world.way(1, "20.0.0.1") == "default"
     });
@@ -557,6 +561,7 @@ fn with_a_tunnel_that_worked_in_a_guarded_network() -> World {
     let mut world = crate::exits::network("", "30.0.3.9");
     world.browses_by_the_exit();
     world.reload(3, &world.read(3, "toml").replace("'0.0.0.0/0', '::/0'", "'30.0.0.0/22'")).unwrap();
+    world.forget_withdrawn(1, "node3");
     world.until("the exit is gone", || world.way(1, "20.0.0.1") == "default");
     world.neap(1, "reload");
     world.stop(1);
@@ -663,6 +668,7 @@ fn a_restart_does_not_bring_back_a_lifted_guard_that_a_dead_node_once_shared() {
     world.until("the dead node's claims have ended", || world.way(1, "10.9.0.3") == "refused");
     world.reload(2, &world.read(2, "toml").replace(exit, "")).unwrap();
     world.until("it is withdrawn", || !world.neap(1, "routes").contains("0.0.0.0/0"));
+    world.neap(1, "forget node2");
     world.until_refused(1, &["20.0.0.1"]);
     world.neap(1, "forget node3");
     assert_eq!(world.way(1, "20.0.0.1"), "default");
@@ -839,8 +845,7 @@ fn the_pieces_of_a_prefix_go_with_it_after_a_start_without_state() {
     world.converge();
     world.reload(3, &format!("announce = ['10.60.0.0/24']\n{without}")).unwrap();
     world.until("the new list is in force", || world.routes_to(1, "10.60.0.0/24"));
-    let since = std::time::Instant::now();
-    world.until("it has had time", || !is_split(&world) || since.elapsed().as_secs() >= 2);
+    world.neap(1, "forget node3");
     assert_eq!(world.way(1, "10.127.0.7"), "default");
 }
 
@@ -967,17 +972,6 @@ fn withdrawn_unheard() -> World {
     assert_eq!(world.way(1, "10.72.0.7"), "default", "the host has no default route");
     world.until("the wait for its node is over", || world.way(1, HOST) != "overlay");
     world
-}
-
-#[test]
-#[should_panic(expected = "known issue: only the state says whose a guard is")]
-fn a_prefix_that_is_withdrawn_while_a_daemon_without_state_is_down_loses_its_guard() {
-    let _together = together();
-    assert_eq!(
-        withdrawn_unheard().way(1, HOST),
-        "default",
-        "known issue: only the state says whose a guard is"
-    );
 }
 
 #[test]

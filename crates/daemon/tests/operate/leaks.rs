@@ -123,6 +123,9 @@ fn nothing_takes_an_uplink_through_lan_failures_restarts_and_reloads() {
     world
         .reload(2, &world.read(2, "toml").replace(LAN, "").replace(".2'", ".3'").replace("::2'", "::3'"))
         .unwrap();
+    world.until_refused(1, &LAN_HOSTS);
+    assert_eq!(world.leaked(1), 0);
+    world.neap(1, "forget node2");
     world.until("the sender has let them go", || world.leaked(1) > 0);
     assert_eq!(world.leaked(2), 0);
 }

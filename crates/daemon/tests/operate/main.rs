@@ -24,12 +24,12 @@ mod map;
 mod measuring;
 mod moving;
 mod naming;
-mod owners;
 mod peers_inside;
 mod policy;
 mod purging;
 mod random_leaks;
 mod random_sockets;
+mod ranges;
 mod remembering;
 mod removing;
 mod restarts;
@@ -50,6 +50,7 @@ mod turns;
 mod unseen;
 mod upheaval;
 mod vouching;
+mod withdrawing;
 #[path = "../world/mod.rs"]
 mod world;
 
@@ -97,6 +98,11 @@ impl World {
         self.converge();
         self.run(node, &format!("ip link set {interface} up"));
         self.until("it is up again", is_up);
+    }
+
+    /// Has the node forget what a reachable one withdraws, once it has heard of that.
+    fn forget_withdrawn(&self, node: usize, what: &str) {
+        self.until("the withdrawal is heard", || self.try_neap(node, &format!("forget {what}")).is_ok());
     }
 
     fn routes_to(&self, node: usize, prefix: &str) -> bool {

@@ -15,6 +15,7 @@ fn around_the_peer(lines: &str, endpoint: &str, network: &str) -> World {
     world.run(1, "ip rule add priority 100 lookup 78 && ip -6 rule add priority 100 lookup 78");
     world.browses_by_the_exit();
     world.reload(3, &world.read(3, "toml").replace("'0.0.0.0/0', '::/0'", &format!("'{network}'"))).unwrap();
+    world.forget_withdrawn(1, "node3");
     world.until("the exit is gone", || crate::exits::SERVERS.map(|it| world.way(1, it)) == ["default"; 2]);
     world.neap(1, "reload");
     world.stop(1);

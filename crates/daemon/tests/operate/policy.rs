@@ -354,7 +354,7 @@ fn a_peer_that_calls_from_inside_a_listed_network_joins() {
         fs::copy(out.join("fleet.policy"), world.path(1, "state/fleet.policy")).unwrap();
         world.start(1);
         world.until("the network is guarded", || {
-            world.status(1).is_some() && world.way(1, branch) == "refused"
+            world.status(1).is_some() && world.way(1, branch) != "default"
         });
         world.start(2);
         world.until("the branch has joined", || world.status(1).unwrap().reachable == 1);

@@ -160,6 +160,7 @@ fn a_flush_or_a_saved_firewall_leaves_the_host_sealed_as_it_is_now() {
     let saved = world.path(1, "nft");
     world.run(1, &format!("{{ echo flush ruleset; nft list ruleset; }} >{saved:?}"));
     world.reload(2, &world.read(2, "toml").replace("10.70.0.0/24", "10.71.0.0/24")).unwrap();
+    world.forget_withdrawn(1, "10.70.0.0/24");
     let is_as_now = |world: &World| wire.carries(world, 1, &["10.70.0.7", "10.71.0.7"]) == [true, false];
     world.until("the seal has followed", || is_as_now(&world));
     for reload in ["nft flush ruleset".to_owned(), format!("nft -f {saved:?}")] {

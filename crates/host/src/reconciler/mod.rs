@@ -33,7 +33,7 @@ use crate::nftables::{Table, Writer};
 use crate::on_link::OnLink;
 use crate::outer::OuterPackets;
 use crate::prefix::{halves, outwards};
-use crate::routes::{self, Routes};
+use crate::routes::Routes;
 use crate::seal::{self, Overlay, Seal};
 use crate::steering::{self, Steering};
 use crate::subnets::Subnets;
@@ -176,6 +176,7 @@ impl Reconciler {
         if new.policy == self.config.policy {
             self.subnets.client_marks.forget();
         }
+        self.routes.read_shadows(&mut self.requests)?;
         (self.config, self.stale, self.next_sweep) = (new, Stale::ALL, now);
         // The routes, the rules and the seal must fit the host when a reload returns.
         self.steering.rules.end_rest();
@@ -223,6 +224,7 @@ impl Reconciler {
                     [&mut self.bypass, &mut self.outer.bypass].into_iter().for_each(|it| it.notice(&notice));
                     self.surroundings.notice(&notice, &self.routes);
                     self.steering.notice(&notice);
+                    self.routes.notice(&notice);
                     if self.device.notice(now, &notice)
                         || self.routes.is_removed_by(&notice)
                         || self.fence.is_removed_by(&notice)
@@ -250,6 +252,7 @@ impl Reconciler {
         let is_settled = self.interfaces.reload(&mut self.requests)? && self.notices.is_some();
         if self.notices.is_some() {
             self.on_link.invalidate();
+            self.routes.read_shadows(&mut self.requests)?;
         } else {
             self.routes.put_back(&mut self.requests)?;
             self.fence.audit(&mut self.requests)?;
@@ -260,16 +263,15 @@ impl Reconciler {
     }
 
     fn take(&mut self, now: Time, intent: Intent) -> io::Result<()> {
-        let Intent { routes, shared, bypassed, forgotten, returning, peers, settle: _ } = intent;
+        let Intent { routes, shared, bypassed, returning, peers, settle: _ } = intent;
         for (prefix, source) in returning {
             self.surroundings.add_sender(&mut self.requests, &mut self.routes, prefix, source);
         }
         self.outer.is_stale |= !routes.is_empty();
         routes.into_iter().for_each(|(prefix, change)| self.routes.set(now, prefix, change));
-        if self.routes.backlog() > routes::MANY && self.notices.take().is_some() {
+        if self.routes.is_swamped() && self.notices.take().is_some() {
             self.next_look = now + LOOK_EVERY;
         }
-        forgotten.into_iter().for_each(|prefix| self.subnets.forget(prefix));
         if let Some(peers) = peers {
             self.peers = peers;
         }
@@ -392,6 +394,7 @@ impl Reconciler {
         }
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
+            self.routes.set_ranges(self.config.sealed_ranges(), &mut self.requests)?;
             self.routes.sweep(now);
             self.facts.tunnel_ends = Some(self.outer.read(&self.config, &self.interfaces));
             (self.stale.fence, self.stale.memory) = (true, true);
@@ -438,7 +441,9 @@ impl Reconciler {
     /// address, the overlay carries such calls.
     fn review_bypass(&mut self) {
         let passed = self.routes.passed();
-        let networks = BTreeSet::from_iter(passed.keys().chain(&self.bypassed).copied());
+        let mut networks = BTreeSet::from_iter(passed.keys().chain(&self.bypassed).copied());
+        let remote = self.routes.endpoints().iter().filter(|&&it| !self.host.filter.is_attached(it));
+        networks.extend(remote.map(|&it| IpNet::from(it)).filter(|&it| self.routes.is_in_range(it)));
         let is_served = |own: IpAddr| {
             outwards(own.into()).any(|it| !is_default(it) && self.routes.served().contains(&it))
         };

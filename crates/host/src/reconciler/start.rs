@@ -65,7 +65,7 @@ impl Reconciler {
         it.notices = Some(notices);
         it.routes.recall(now, &inheritance, &it.config.record().prefixes);
         it.routes.drop_networks_of(&former);
-        let inherited = it.routes.inherited();
+        let inherited = it.routes.inherited(&it.config.sealed_ranges());
         it.keeps_old_table = inherited.len() > SEALED_AT_ONCE && it.routes.lead_into_device();
         let facts = it.turn(now, true)?;
         it.keeps_old_table = false;
@@ -176,7 +176,7 @@ impl Reconciler {
             bypassed: Default::default(),
             last_endpoints: (inheritance.peers.endpoints.clone(), now + KNOWN_AFTER),
             on_link: Default::default(),
-            subnets: Subnets::recall(now, &inheritance.memory, inheritance.token),
+            subnets: Subnets::recall(&inheritance.memory),
             surroundings: Default::default(),
             neighbours: Default::default(),
             bypass: Bypass::new(tables::BYPASS),

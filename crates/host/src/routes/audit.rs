@@ -46,6 +46,9 @@ impl Routes {
         if adopt {
             self.adopt(now);
         }
+        if self.has_old_shadows {
+            self.read_shadows(netlink)?;
+        }
         self.dirty.extend(&self.own);
         self.dirty.extend(
             self.present.iter().map(|(prefix, _)| prefix).chain(self.wanted.keys()).chain(&self.blocks),
@@ -127,9 +130,12 @@ impl Routes {
         !self.awaited.is_empty()
     }
 
-    /// The prefixes of the last run, and whether each led into the device.
-    pub fn inherited(&self) -> BTreeMap<IpNet, bool> {
-        self.wanted.keys().map(|&prefix| (prefix, self.awaited.contains_key(&prefix))).collect()
+    /// The prefixes of the last run, and whether each led into the device. A range stands for the prefixes inside it
+    /// only if none of those is known.
+    pub fn inherited(&self, ranges: &BTreeSet<IpNet>) -> BTreeMap<IpNet, bool> {
+        let is_mere_cover = |prefix| ranges.contains(&prefix) && self.has_inside(prefix);
+        let prefixes = self.guards().filter(|&it| !is_mere_cover(it));
+        prefixes.map(|prefix| (prefix, self.awaited.contains_key(&prefix))).collect()
     }
 
     /// Adds the prefixes that an earlier run saved to those whose routes the kernel still has.

@@ -8,10 +8,12 @@
 //! A prefix whose route would take a part of this node's networks is routed in pieces, which leave that part out.
 //!
 //! Adding a route takes a lock that all namespaces share, so hundreds of daemons on one machine cannot each add
-//! thousands. In a large network, a whole block of hosts' addresses therefore shares one pair of routes.
+//! thousands. In the main table, a declared range's pair of routes therefore covers the prefixes inside it. Outside the
+//! ranges of a large network, a whole block of hosts' addresses shares one pair.
 
 mod audit;
 mod message;
+mod shadows;
 #[cfg(test)]
 mod tests;
 
@@ -23,7 +25,9 @@ use std::ops::Bound::{Excluded, Included};
 use ipnet::IpNet;
 use neap_config::MAIN_TABLE;
 use neap_core::{Span, Time};
-use neap_packet::{AWAIT, Change, Filter, RateLimit, Refusal, TunnelEnds, is_default, longest_default};
+use neap_packet::{
+    AWAIT, Change, Filter, LINGER, RateLimit, Refusal, TunnelEnds, is_default, longest_default,
+};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use self::message::Kind;
@@ -31,13 +35,10 @@ use super::netlink::{MAX_REQUESTS, Netlink, family};
 use super::prefix::{halves, outwards};
 use super::tables;
 
-/// A repair takes less than this. Until then senders lose packets, rather than get errors.
-const LINGER: Span = Span::secs(10);
-
 /// A block has 2 to this power addresses. It is small, so that it is soon whole and cheap to take apart.
 const BLOCK_BITS: u8 = 4;
 /// With no more prefixes than this, each has its own routes. More of them waiting at once are a backlog.
-pub const MANY: usize = 128;
+const MANY: usize = 128;
 /// A backlog waits for its blocks to fill: until no new prefix has come for the first span, and the second at most.
 const GATHER: (Span, Span) = (Span::millis(300), Span::secs(3));
 
@@ -67,6 +68,13 @@ pub struct Routes {
     device: u32,
     table: u32,
     wanted: BTreeMap<IpNet, Want>,
+    /// The declared ranges. Each is wanted whatever the nodes announce.
+    ranges: BTreeSet<IpNet>,
+    /// Those of them whose routes stand for the prefixes inside them.
+    covering: BTreeSet<IpNet>,
+    /// See [`shadows`].
+    shadows: BTreeSet<IpNet>,
+    has_old_shadows: bool,
     /// The networks of the device's addresses. The kernel routes them into it, and they need only a guard.
     own: BTreeSet<IpNet>,
     /// The device's addresses, in the order of their fitness to be a route's source.
@@ -112,6 +120,10 @@ impl Routes {
             device,
             table,
             wanted: BTreeMap::new(),
+            ranges: BTreeSet::new(),
+            covering: BTreeSet::new(),
+            shadows: BTreeSet::new(),
+            has_old_shadows: false,
             own: BTreeSet::new(),
             sources: Vec::new(),
             served: BTreeSet::new(),
@@ -138,6 +150,11 @@ impl Routes {
     /// How many prefixes may need a change.
     pub fn backlog(&self) -> usize {
         self.dirty.len() + self.broken.len()
+    }
+
+    /// Whether many routes are waiting to be added or removed.
+    pub fn is_swamped(&self) -> bool {
+        self.dirty.iter().chain(&self.broken).filter(|&&it| self.cover(it).is_none()).nth(MANY).is_some()
     }
 
     /// When `install` next has work to do.
@@ -177,6 +194,7 @@ impl Routes {
             (Change::Unreachable, Some(Want::Suspended)) => self.wanted.insert(prefix, Want::Guarded(now)),
             (Change::Unreachable, _) => return,
             (Change::Suspended, _) => self.wanted.insert(prefix, Want::Suspended),
+            (Change::Gone, _) if self.ranges.contains(&prefix) => self.wanted.insert(prefix, Want::Suspended),
             (Change::Gone, _) => self.wanted.remove(&prefix),
         };
         if change != Change::Unreachable {
@@ -186,6 +204,54 @@ impl Routes {
         let is_new = change == Change::Remote && !self.is_routed(prefix);
         if is_new && self.may_merge() && self.dirty.len() > MANY {
             self.gathering = Some((self.gathering.map_or(now, |(began, _)| began), now));
+        }
+    }
+
+    /// One that is no longer among them stays, as any prefix does, until it is [gone](Change::Gone).
+    pub fn set_ranges(&mut self, ranges: BTreeSet<IpNet>, netlink: &mut Netlink) -> io::Result<()> {
+        match ranges == self.ranges {
+            true => Ok(()),
+            false => {
+                self.declare(ranges);
+                self.read_shadows(netlink)
+            }
+        }
+    }
+
+    fn declare(&mut self, ranges: BTreeSet<IpNet>) {
+        let changed = &ranges ^ &self.ranges;
+        self.ranges = ranges;
+        for range in changed {
+            self.wanted.entry(range).or_insert(Want::Suspended);
+            self.touch_all(range);
+        }
+    }
+
+    pub fn is_in_range(&self, prefix: IpNet) -> bool {
+        !self.ranges.is_empty() && self.known_outwards(prefix).any(|it| self.ranges.contains(&it))
+    }
+
+    /// The range whose routes stand for the prefix's own.
+    fn cover(&self, prefix: IpNet) -> Option<IpNet> {
+        let is_hosts = |it: &IpNet| self.shadows.contains(it) || self.served.contains(it);
+        let mut around =
+            self.known_outwards(prefix).take_while(|it| !self.covering.is_empty() && !is_hosts(it));
+        around.find(|it| self.ranges.contains(it)).filter(|it| *it != prefix && self.covering.contains(it))
+    }
+
+    /// Whether the prefix is a range that leads into the device even while nothing in it is reachable. Another daemon that
+    /// reads a table of its own must not take that for a way there.
+    fn draws_all(&self, prefix: IpNet) -> bool {
+        self.table == MAIN_TABLE && self.ranges.contains(&prefix)
+    }
+
+    /// Starts or ends a range's cover. Its routes stay until the prefixes inside it have theirs.
+    fn review_cover(&mut self, range: IpNet) {
+        let covers = self.draws_all(range) && !self.split.contains(&range) && self.wants_whole(range).0;
+        let has_changed = if covers { self.covering.insert(range) } else { self.covering.remove(&range) };
+        if has_changed {
+            self.dirty.extend(Vec::from_iter(self.members(range)));
+            self.broken.extend((!covers && self.kinds(range).any(Kind::is_device)).then_some(range));
         }
     }
 
@@ -205,7 +271,11 @@ impl Routes {
     /// Why a prefix that is not routed would be refused now. The control thread decides on those that are.
     fn refusal(&self, prefix: IpNet) -> Option<Refusal> {
         self.wanted.get(&prefix).filter(|&&want| want != Want::Routed)?;
+        let attached = || self.attached().iter().any(|it| it.contains(&prefix)).then_some(Refusal::Attached);
         match self.filters.1.check(prefix).err()? {
+            _ if self.ranges.contains(&prefix) => attached(),
+            // Only the tunnels pass a range by, wherever their ends are.
+            Refusal::Endpoint if self.is_in_range(prefix) => None,
             Refusal::Endpoint if self.reached.pass(prefix) => None,
             Refusal::Endpoint if self.reached.lie_in(prefix, |it| self.own_ends.contains(&it)) => {
                 Some(Refusal::Attached)
@@ -273,6 +343,12 @@ impl Routes {
         self.dirty.extend(inside.chain([prefix]).collect::<Vec<_>>());
     }
 
+    /// Marks the prefix, and all inside it.
+    fn touch_all(&mut self, prefix: IpNet) {
+        self.touch(prefix);
+        self.dirty.extend(Vec::from_iter(self.members(prefix)));
+    }
+
     /// Those that are `unfit` are the last choice for a source.
     pub fn set_addresses(&mut self, addresses: &[IpNet], unfit: &BTreeSet<IpAddr>) {
         let before = std::mem::replace(&mut self.own, networks_of(addresses).collect());
@@ -312,7 +388,7 @@ impl Routes {
 
     pub fn set_served(&mut self, served: &BTreeSet<IpNet>) {
         let before = std::mem::replace(&mut self.served, served.clone());
-        before.symmetric_difference(served).for_each(|&prefix| self.touch(prefix));
+        before.symmetric_difference(served).for_each(|&prefix| self.touch_all(prefix));
     }
 
     /// The networks behind this node that lie inside another node's prefix, or inside the network of one of its addresses.
@@ -393,7 +469,7 @@ impl Routes {
     /// The prefixes that belong under the seal. Left out are the default routes, and what the host's own default route
     /// is meant to take: a prefix in which it reaches a peer, and one that is left to a network in `via_default`.
     pub fn standings(&self, via_default: &BTreeSet<IpNet>) -> impl Iterator<Item = (IpNet, Standing)> {
-        self.guards().filter(|&it| !is_default(it)).filter_map(|prefix| {
+        self.guards().filter(|&it| !is_default(it) && self.cover(it).is_none()).filter_map(|prefix| {
             let is_behind_default = via_default.iter().any(|it| it.contains(&prefix));
             match self.refusal(prefix) {
                 Some(Refusal::Attached) if self.filters.1.check(prefix) == Err(Refusal::Endpoint) => None,
@@ -460,6 +536,9 @@ impl Routes {
         let by_block = || self.wanted.contains_key(&prefix) && !self.is_guarded(prefix);
         self.kinds(prefix).any(Kind::is_device)
             || self.split.contains(&prefix) && self.wants_whole(prefix).1
+            || self
+                .cover(prefix)
+                .is_some_and(|it| self.kinds(it).any(Kind::is_device) && self.wants_routed(prefix))
             || block_around(prefix).is_some_and(|block| self.kinds(block).any(Kind::is_device) && by_block())
     }
 
@@ -472,8 +551,10 @@ impl Routes {
             return prefix;
         }
         if self.is_whole(block) {
-            // A guard that an earlier run left for the block would otherwise outlast a member that is withdrawn.
-            if matches!(self.wanted.get(&block), Some(Want::Guarded(_) | Want::Lingering(_))) {
+            // A guard that an earlier run left for the block would otherwise outlast a member that is forgotten.
+            if matches!(self.wanted.get(&block), Some(Want::Guarded(_) | Want::Lingering(_)))
+                && !self.ranges.contains(&block)
+            {
                 self.wanted.remove(&block);
                 self.touch(block);
             }
@@ -497,10 +578,12 @@ impl Routes {
         if self.blocks.contains(&prefix) || self.broken.contains(&prefix) {
             return (true, true);
         }
-        if self.split.contains(&prefix) {
+        if self.split.contains(&prefix) || self.cover(prefix).is_some() {
             return (false, false);
         }
-        self.wants_whole(self.whole_of(prefix))
+        let whole = self.whole_of(prefix);
+        let (guarded, routed) = self.wants_whole(whole);
+        (guarded, routed || guarded && self.draws_all(whole) && self.device != 0)
     }
 
     /// The closest prefix that this one is a piece of, or else itself.
@@ -529,7 +612,7 @@ impl Routes {
         pieces
     }
 
-    /// The same, if nothing were split.
+    /// The same, if nothing were split or covered.
     fn wants_whole(&self, prefix: IpNet) -> (bool, bool) {
         match self.wanted.get(&prefix) {
             None => (self.own.contains(&prefix), false),
@@ -558,12 +641,13 @@ impl Routes {
         }
     }
 
-    /// As [`outwards`], but it skips most prefixes that are neither wanted nor served. An IPv6 address has 128 around it, and
+    /// As [`outwards`], but it skips most prefixes that are not wanted, served or a shadow. An IPv6 address has 128 around it, and
     /// a daemon that starts looks around every prefix that it has saved. A prefix sorts before all that lie inside it.
     fn known_outwards(&self, prefix: IpNet) -> impl Iterator<Item = IpNet> {
         std::iter::successors(Some(prefix), |&inner| {
             let wanted = self.wanted.range(..inner).next_back().map(|it| it.0);
-            let previous = wanted.max(self.served.range(..inner).next_back())?;
+            let previous = [&self.served, &self.shadows].map(|it| it.range(..inner).next_back());
+            let previous = previous.into_iter().fold(wanted, Option::max)?;
             outwards(inner).find(|around| around <= previous)
         })
     }
@@ -580,13 +664,25 @@ impl Routes {
             if self.split.contains(&prefix) {
                 self.dirty.extend(halves(prefix));
             }
+            self.review_cover(prefix);
             let carrier = self.carrier(prefix);
             let (guarded, routed) = self.wants(carrier);
-            // What takes a prefix's place may lie inside it, and so come later.
-            if !guarded
-                && !self.split.contains(&carrier)
-                && self.is_guarded(carrier)
-                && self.dirty.first().is_some_and(|next| carrier.contains(next))
+            // What takes a prefix's place may lie inside it, and so come later. So may what a new guard would hide from
+            // a range's route.
+            let is_leaving = || {
+                !guarded
+                    && !self.split.contains(&carrier)
+                    && self.is_guarded(carrier)
+                    && self.cover(carrier).is_none()
+            };
+            let would_hide = || {
+                let mut around = self.known_outwards(carrier).skip(1);
+                guarded
+                    && !routed
+                    && !self.is_guarded(carrier)
+                    && around.any(|it| self.covering.contains(&it) || self.broken.contains(&it))
+            };
+            if self.dirty.first().is_some_and(|next| carrier.contains(next)) && (is_leaving() || would_hide())
             {
                 self.broken.insert(carrier);
                 continue;
@@ -594,7 +690,8 @@ impl Routes {
             let whole = self.whole_of(carrier);
             let depth = carrier.prefix_len() - whole.prefix_len();
             let is_lost = matches!(self.wanted.get(&whole), Some(Want::Guarded(_) | Want::Suspended))
-                && !self.blocks.contains(&whole);
+                && !self.blocks.contains(&whole)
+                && !self.draws_all(whole);
             // Routes are added before others go. A guard that came first would hide the block's route for a moment.
             let wanted = [
                 routed.then_some(if is_lost { Kind::Borrowed(depth) } else { Kind::Device(depth) }),
@@ -607,8 +704,13 @@ impl Routes {
                     changes.push(((carrier, kind), true));
                 }
             }
-            let unwanted: Vec<_> = self.kinds(carrier).filter(|&it| !wanted.contains(&Some(it))).collect();
-            for kind in unwanted.into_iter().rev() {
+            let mut unwanted: Vec<_> =
+                self.kinds(carrier).filter(|&it| !wanted.contains(&Some(it))).collect();
+            // A guard goes last, unless it would hide a range's route meanwhile.
+            if self.cover(carrier).is_none() {
+                unwanted.reverse();
+            }
+            for kind in unwanted {
                 self.present.remove(&(carrier, kind));
                 changes.push(((carrier, kind), false));
             }

@@ -141,3 +141,43 @@ proptest! {
         prop_assert!(routes.known_outwards(host(number)).filter(is_known).eq(outwards(host(number)).filter(is_known)));
     }
 }
+
+proptest! {
+    /// The range is the /26. A step's last number picks a change, a route of the host's, or a change of the ranges.
+    #[test]
+    fn a_range_leads_all_that_is_reachable_into_the_device_with_no_more_routes_than_the_hosts_own_need(
+        steps in prop::collection::vec((0_u8..64, 26_u8..=32, 0..8_usize), 1..40)
+    ) {
+        let (range, mut routes) = (IpNet::new_assert(host(0).addr(), 26), Routes::new(1, MAIN_TABLE));
+        routes.declare([range].into());
+        let mut kernel = BTreeSet::new();
+        let is_drawn = |routes: &Routes, kernel: &BTreeSet<_>, prefix: IpNet| {
+            let first = outwards(prefix).find(|&it| routes.shadows.contains(&it) || kernel.contains(&(it, Kind::Guard(0))));
+            first.is_some_and(|it| kernel.contains(&(it, Kind::Device(0))) || kernel.contains(&(it, Kind::Borrowed(0))))
+        };
+        for (second, (number, length, step)) in (2..).step_by(6).zip(steps) {
+            let prefix = IpNet::new_assert(host(number).addr(), length).trunc();
+            let changes = [Change::Remote, Change::Remote, Change::Remote, Change::Unreachable, Change::Suspended, Change::Gone];
+            let live = |routes: &Routes| BTreeSet::from_iter(routes.guards().filter(|it| routes.wanted[it] == Want::Routed));
+            let before = live(&routes);
+            match step {
+                ..6 => routes.set(at(second), prefix, changes[step]),
+                6 if routes.shadows.insert(prefix) => routes.touch_all(prefix),
+                _ => routes.declare(&BTreeSet::from([range]) - &routes.ranges),
+            }
+            routes.sweep(at(second));
+            let staying = Vec::from_iter((&before & &live(&routes)).into_iter().filter(|&it| is_drawn(&routes, &kernel, it)));
+            while routes.backlog() > 0 {
+                for (route, add) in routes.plan().1 {
+                    _ = if add { kernel.insert(route) } else { kernel.remove(&route) };
+                    prop_assert!(staying.iter().all(|&it| is_drawn(&routes, &kernel, it)), "after {:?}", route);
+                }
+            }
+            prop_assert!(live(&routes).into_iter().all(|it| is_drawn(&routes, &kernel, it) && routes.is_routed(it)));
+            if !routes.ranges.is_empty() {
+                let is_needed = |prefix| prefix == range || outwards(prefix).any(|it| routes.shadows.contains(&it));
+                prop_assert!(kernel.contains(&(range, Kind::Guard(0))) && kernel.iter().all(|it| is_needed(it.0)));
+            }
+        }
+    }
+}

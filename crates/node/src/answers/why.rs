@@ -171,25 +171,32 @@ impl View<'_> {
                 format!("{address} belongs to {}, which is revoked", Plain(name))
             }
             None => match self.prefixes.former_owner(address) {
-                Some((node, name)) => {
-                    format!("{} (id {node}) announced {address}, and has not withdrawn it", Plain(name))
+                Some((name, prefix)) if listed.is_none() => {
+                    format!("{} has withdrawn {prefix}, which has not been forgotten here", Plain(name))
                 }
-                None if let Some((member, prefix)) = listed => {
+                _ if let Some((member, prefix)) = listed => {
                     format!(
                         "the policy gives {prefix} to {}, which has not announced it",
                         Plain(&member.name)
                     )
                 }
-                None => format!("no node announces {address}"),
+                _ => format!("no node announces {address}"),
             },
             Some((node, name, prefix)) => match self.prefixes.refusal(node, prefix) {
                 Some(why) => format!("{name} announces {prefix}, which is refused here: {why}"),
                 None => format!("{name} has lost its way to {prefix}"),
             },
         };
-        let guards =
-            self.host.guards.iter().chain(&self.cx.config.addresses).filter(|it| it.contains(&address));
-        let (lifted, kept): (Vec<IpNet>, Vec<_>) = guards.partition(|&&it| self.prefixes.is_left_to_host(it));
+        let ranges = self.cx.config.sealed_ranges();
+        let guards = self
+            .host
+            .guards
+            .iter()
+            .chain(&ranges)
+            .chain(&self.cx.config.addresses)
+            .filter(|it| it.contains(&address));
+        let (lifted, kept): (Vec<IpNet>, Vec<_>) =
+            guards.partition(|&it| !ranges.contains(it) && self.prefixes.is_left_to_host(*it));
         let is_guarded =
             !kept.is_empty() || lifted.is_empty() && self.prefixes.directory().table().awaits(address);
         match is_guarded && !self.prefixes.filter().is_attached(address) {

@@ -11,7 +11,7 @@ use ipnet::IpNet;
 use neap_api::text::Plain;
 use neap_config::PeerKind;
 use neap_core::{NodeId, Span, Time};
-use neap_packet::{AWAIT, Directory, Filter, TunnelEnds, is_default};
+use neap_packet::{AWAIT, Directory, Filter, TunnelEnds, is_default, outwards};
 use neap_tunnel::Locator;
 
 use crate::context::Context;
@@ -49,6 +49,7 @@ pub struct Endpoints {
     bypassed: BTreeSet<IpNet>,
     /// Where the last run had its peers.
     of_last_run: BTreeSet<IpAddr>,
+    is_stale: bool,
 }
 
 /// Whether a lost peer's name now gives an address that it was not last heard at, inside a network that a live
@@ -61,8 +62,8 @@ fn is_rival_answer(cx: &Context, locator: &Locator, ip: IpAddr) -> bool {
 
 /// The overlay's networks around the address.
 fn networks_around(ip: IpAddr, directory: &Directory) -> impl Iterator<Item = IpNet> {
-    std::iter::successors(Some(ip.into()), IpNet::supernet)
-        .filter(|&it| !is_default(it) && directory.remembers(it))
+    outwards(ip.into())
+        .filter(|&it| !is_default(it) && (directory.remembers(it) || directory.table().is_in_range(it)))
 }
 
 /// Whether the overlay has networks around the peer's address, and a tunnel from the host's would pass them all by.
@@ -85,6 +86,11 @@ impl Endpoints {
         self.of_last_run.range(prefix.network()..=prefix.broadcast()).any(|&ip| !filter.is_attached(ip))
     }
 
+    /// Has the next review give all the contested nodes.
+    pub fn invalidate(&mut self) {
+        self.is_stale = true;
+    }
+
     pub fn set_contested(&mut self, node: NodeId, is_contested: bool) {
         _ = if is_contested { self.contested.insert(node) } else { self.contested.remove(&node) };
     }
@@ -98,7 +104,7 @@ impl Endpoints {
         self.ends.lie_in(prefix, |it| filter.is_attached(it))
     }
 
-    /// Whether a tunnel needs the prefix to stay out of the overlay.
+    /// Whether a tunnel needs the prefix to stay out of the overlay. The host leads all tunnels past the ranges.
     pub fn is_needed_outside(&self, prefix: IpNet, filter: &Filter, directory: &Directory) -> bool {
         let Addresses { certain, possible, .. } = &self.addresses;
         let has = |addresses: &BTreeSet<IpAddr>| {
@@ -109,7 +115,8 @@ impl Endpoints {
             let mut ends = self.ends.0.iter().filter(|it| prefix.contains(&it.0));
             ends.any(|it| networks_around(it.0, directory).any(|around| !around.contains(&it.1)))
         };
-        (has(certain) || has(possible) && !directory.remembers(prefix))
+        !directory.table().is_in_range(prefix)
+            && (has(certain) || has(possible) && !directory.remembers(prefix))
             && !(self.ends.pass(prefix) && is_known())
     }
 
@@ -162,7 +169,8 @@ impl Endpoints {
     }
 
     /// A peer without an endpoint may call from inside a guarded network, and be the very node that would serve it. So
-    /// while one is awaited, the tunnels' datagrams pass the policy's guards. For a new peer they pass those of lost nodes too.
+    /// while one is awaited, the tunnels' datagrams pass the ranges and the policy's guards. For a new peer they pass those of
+    /// lost nodes too.
     pub fn expect_callers(&mut self, cx: &Context, now: Time, peers: &Peers, directory: &Directory) {
         let callers =
             peers.iter().filter(|(_, it)| matches!(it.kind, PeerKind::Encrypted { endpoint: None, .. }));
@@ -171,10 +179,10 @@ impl Endpoints {
         let mut guarded = Vec::new();
         // Just after a start, every peer is awaited and no network is served.
         if awaited.peek().is_some() && now - cx.started >= AWAIT {
-            guarded.extend(directory.listed());
+            guarded.extend(directory.listed().iter().chain(&cx.config.sealed_ranges()));
             if awaited.any(|it| it.locator.path().is_none()) {
                 let lost = directory.guarded_nodes().filter(|node| !cx.routed.contains(node));
-                guarded.extend(lost.filter_map(|node| directory.guards(node)).flat_map(|it| it.prefixes()));
+                guarded.extend(lost.filter_map(|node| directory.guards(node)).flat_map(|it| it.all()));
             }
             guarded.retain(|&it| !is_default(it) && !directory.is_served(it));
         }
@@ -245,7 +253,7 @@ impl Endpoints {
         }
         let has_reached_others = self.remember_reached(cx, peers, directory);
         self.ask_for_bypass(cx, &addresses);
-        if addresses == self.addresses && !has_reached_others {
+        if !std::mem::take(&mut self.is_stale) && addresses == self.addresses && !has_reached_others {
             return BTreeSet::new();
         }
         self.addresses = addresses;

@@ -121,8 +121,8 @@ impl KnownNodes {
         for node in directory.take_merged().into_iter().chain([node]) {
             if let Some(guards) = directory.guards(node) {
                 let known = self.nodes.entry(node).or_default();
-                let saved: BTreeSet<_> = known.guards().prefixes().collect();
-                self.has_new_prefixes |= guards.prefixes().any(|prefix| !saved.contains(&prefix));
+                let saved: BTreeSet<_> = known.guards().all().collect();
+                self.has_new_prefixes |= guards.all().any(|prefix| !saved.contains(&prefix));
                 known.set_guards(guards, directory.suspended(node));
                 if directory.has_record(node) && !directory.is_unheard(node) && cx.routed.contains(&node) {
                     known.unreachable = false;

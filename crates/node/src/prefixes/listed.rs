@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use ipnet::IpNet;
 use neap_core::{NodeId, Time};
-use neap_packet::{Guards, Refusal, is_default};
+use neap_packet::{Guards, Refusal};
 
 use super::Prefixes;
 use crate::context::Context;
@@ -23,36 +23,21 @@ impl Prefixes {
     pub(super) fn guard_by_policy(&mut self, cx: &mut Context, now: Time) {
         self.guard_the_revoked(cx, now);
         // What the policy gives to other nodes may be long in being announced.
-        let mut listed: BTreeSet<_> = cx.config.listed_prefixes().filter(|&it| self.may_guard(it)).collect();
-        // A host that has had an exit stays sealed while one exit gives way to another.
-        if cx.config.policy.as_ref().is_some_and(|it| it.lists_an_exit()) {
-            let own = cx.config.record().prefixes;
-            let exits = self.directory.guarded_defaults();
-            listed.extend(exits.filter(|it| self.filter.check(*it).is_ok() && !own.contains(it)));
-        }
+        let listed = cx.config.listed_prefixes().filter(|&it| self.may_guard(it)).collect();
         self.directory.set_listed(listed);
         self.must_list = false;
-    }
-
-    /// Has the policy take over the guards of a node that has turned out to be an exit.
-    pub(super) fn note_exit(&mut self, node: NodeId) {
-        let mut guarded = self.directory.guards(node).into_iter().flat_map(Guards::prefixes);
-        self.must_list |= guarded.any(|it| is_default(it) && !self.directory.listed().contains(&it));
     }
 
     /// Guards the prefixes that revoked nodes have never announced to this one, as on a new or a restored disk.
     fn guard_the_revoked(&mut self, cx: &mut Context, now: Time) {
         let (Some(policy), me) = (cx.config.policy.clone(), self.me) else { return };
         for (&node, name) in policy.revoked_ids.iter().filter(|(node, _)| **node != me) {
-            let mut guards = self.directory.guards(node).cloned().unwrap_or_else(|| {
-                let mut guards = Guards::default();
-                guards.latest.owner.name.clone_from(name);
-                guards
-            });
-            let (had, prefixes) = (guards.latest.prefixes.len(), policy.prefixes_of(node));
+            let new = || Guards { name: name.clone(), ..Guards::default() };
+            let mut guards = self.directory.guards(node).cloned().unwrap_or_else(new);
+            let (had, prefixes) = (guards.prefixes.len(), policy.prefixes_of(node));
             let is_wanted = |&it: &IpNet| self.may_guard(it) && !self.unguarded.contains(&(node.0, it));
-            guards.latest.prefixes.extend(prefixes.filter(is_wanted));
-            if guards.latest.prefixes.len() > had {
+            guards.prefixes.extend(prefixes.filter(is_wanted));
+            if guards.prefixes.len() > had {
                 self.directory.restore_guards(node, guards);
                 self.read_record(cx, now, node);
             }
@@ -63,18 +48,14 @@ impl Prefixes {
         }
     }
 
-    /// Keeps the policy from guarding a revoked node's prefix or a default route that the operator has had forgotten.
+    /// Keeps the policy from guarding a revoked node's prefix that the operator has had forgotten.
     pub(super) fn unlist(&mut self, cx: &mut Context, forgotten: &BTreeSet<IpNet>) {
         let Some(policy) = &cx.config.policy else { return };
         for (node, prefixes) in &policy.revoked_prefixes {
-            let kept =
-                BTreeSet::from_iter(self.directory.guards(*node).into_iter().flat_map(Guards::prefixes));
+            let kept = BTreeSet::from_iter(self.directory.guards(*node).into_iter().flat_map(Guards::all));
             let lifted = prefixes.iter().filter(|it| forgotten.contains(it) && !kept.contains(it));
             self.unguarded.extend(lifted.map(|&it| (node.0, it)));
         }
         cx.out.update(Update::Unguarded(self.unguarded.clone()));
-        let listed = self.directory.listed().iter().copied();
-        self.directory.set_listed(listed.filter(|it| !is_default(*it) || !forgotten.contains(it)).collect());
-        self.must_list = true;
     }
 }

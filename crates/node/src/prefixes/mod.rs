@@ -49,9 +49,6 @@ pub struct Prefixes {
     filter: Filter,
     /// Unreachable nodes whose records an operator has set aside, or that are revoked.
     forgotten: BTreeSet<NodeId>,
-    /// The networks that a policy took from unreachable nodes. Such a node may return before its new record does, and the
-    /// old one must not bring their guards back.
-    taken: BTreeSet<(NodeId, IpNet)>,
     /// See [`Saved::unguarded`].
     unguarded: BTreeSet<(u16, IpNet)>,
     /// The policy or the filter has changed since the directory was told what the policy lists.
@@ -89,13 +86,12 @@ impl Prefixes {
         let mut directory = Directory::new(config.id);
         directory.set_record(config.id, Some(record), |_| true);
         directory.set_filter(&config.filter);
-        directory.set_own_addresses(&config.addresses);
+        directory.set_space(&config.addresses, &config.sealed_ranges());
         Self {
             me: config.id,
             directory,
             filter: config.filter.clone(),
             forgotten: BTreeSet::new(),
-            taken: BTreeSet::new(),
             unguarded: saved.unguarded,
             must_list: true,
             bridged: BTreeMap::new(),
@@ -179,15 +175,11 @@ impl Prefixes {
         (self.conflicts.summary(cx), self.conflicts.total)
     }
 
-    /// The id and name of a node that has a guard for the address, and whose id another node has taken.
-    pub fn former_owner(&self, address: IpAddr) -> Option<(NodeId, &str)> {
-        self.directory.guarded_nodes().find_map(|node| {
-            let mut former = self.directory.guards(node)?.former.iter();
-            Some((
-                node,
-                former.find(|it| it.prefixes.iter().any(|it| it.contains(&address)))?.owner.name.as_str(),
-            ))
-        })
+    /// The name of a node that has withdrawn a prefix around the address, and that prefix.
+    pub fn former_owner(&self, address: IpAddr) -> Option<(&str, IpNet)> {
+        let guards = self.directory.guarded_nodes().filter_map(|node| self.directory.guards(node));
+        let withdrawn = guards.flat_map(|it| it.withdrawn.iter().map(|&prefix| (it.name.as_str(), prefix)));
+        withdrawn.filter(|it| it.1.contains(&address)).max_by_key(|it| it.1.prefix_len())
     }
 
     /// Whether the host has lifted this guard, as the prefix holds both ends of a tunnel.
@@ -212,7 +204,7 @@ impl Prefixes {
     pub fn revoked_owner(&self, address: IpAddr) -> Option<&str> {
         let mut guards =
             self.filter.origins.as_ref()?.revoked.iter().filter_map(|&node| self.directory.guards(node));
-        Some(&guards.find(|it| it.prefixes().any(|prefix| prefix.contains(&address)))?.latest.owner.name)
+        Some(&guards.find(|it| it.all().any(|prefix| prefix.contains(&address)))?.name)
     }
 
     /// Makes this the node's own record.
@@ -226,7 +218,8 @@ impl Prefixes {
 
     pub fn reconfigure(&mut self, config: &Config) {
         self.must_list = true;
-        self.directory.set_own_addresses(&config.addresses);
+        self.directory.set_space(&config.addresses, &config.sealed_ranges());
+        self.endpoints.invalidate();
     }
 
     /// Takes the host's filter, which does not know the encrypted peers' addresses.
@@ -308,14 +301,14 @@ impl Prefixes {
 
     /// Gives the directory those of the node's prefixes that pass the filter: its record's, or else the last run's.
     pub fn read_record(&mut self, cx: &mut Context, now: Time, node: NodeId) {
-        // A revoked node may still be heard through nodes that hold no policy. Its word must neither add a guard nor lift one.
+        // A revoked node may still be heard through nodes that hold no policy. Its word must add no guard.
         let is_revoked = self.is_revoked(node);
         self.forgotten.extend((is_revoked && !cx.routed.contains(&node)).then_some(node));
         let record = cx.router.record(node).filter(|_| !self.forgotten.contains(&node) && !is_revoked);
         if record.is_some() {
             self.known.end_claims(node);
         }
-        let held = self.directory.guards(node).into_iter().flat_map(|it| it.prefixes());
+        let held = self.directory.guards(node).into_iter().flat_map(|it| it.all());
         let contested = record.into_iter().flat_map(|it| &it.prefixes).map(IpNet::trunc).chain(held);
         let contested: BTreeMap<_, _> = contested
             .filter(|&prefix| self.filter.check(prefix) == Err(Refusal::Endpoint))
@@ -327,7 +320,6 @@ impl Prefixes {
             self.next_review = self.next_review.min(now);
         }
         let check = |prefix| match contested.get(&prefix) {
-            _ if self.taken.contains(&(node, prefix)) => Err(Refusal::NotAccepted),
             Some(false) => self.filter.check_origin(node, prefix),
             _ => self.filter.check_from(node, prefix),
         };
@@ -335,7 +327,7 @@ impl Prefixes {
         let mut forbidden = BTreeSet::new();
         let check = |prefix| {
             check(prefix).inspect_err(|&why| match why {
-                _ if !announced.contains(&prefix) || self.taken.contains(&(node, prefix)) => {}
+                _ if !announced.contains(&prefix) => {}
                 Refusal::Origin => _ = forbidden.insert(prefix),
                 _ => {
                     let name = node_name(&cx.router, node);
@@ -350,7 +342,6 @@ impl Prefixes {
             }
             None => self.directory.set_checked_record(node, record, check),
         }
-        self.note_exit(node);
         self.conflicts.note_record(node, forbidden);
         self.known.copy_guards(cx, &mut self.directory, node);
     }
@@ -434,6 +425,7 @@ impl Prefixes {
             flows: cx.router.stranded_flows(now).collect(),
         });
         self.directory.touch_shared();
+        self.directory.end_lingering(now);
         self.remember(cx, now, restarts, is_stopping);
         self.endpoints.expect_callers(cx, now, peers, &self.directory);
         self.review_endpoints(cx, now, peers, host);
@@ -474,11 +466,13 @@ impl Prefixes {
 }
 
 impl Overlay for Prefixes {
-    /// A tunnel's datagrams pass an exit node's route by.
+    /// A tunnel's datagrams pass an exit node's route by, and the ranges.
     fn would_nest(&self, address: IpAddr) -> bool {
         let server = self.directory.table().lookup(address).filter(|&node| node != self.me);
         let mut prefixes = server.into_iter().flat_map(|node| self.directory.prefixes(node));
-        prefixes.any(|&it| it.contains(&address) && !is_default(it)) && !self.filter.is_attached(address)
+        prefixes.any(|&it| it.contains(&address) && !is_default(it))
+            && !self.filter.is_attached(address)
+            && !self.directory.table().is_in_range(address.into())
     }
 
     fn is_bypassed(&self, peer: &str, address: IpAddr) -> bool {

@@ -66,7 +66,7 @@ impl Networks {
                 !it.is_served && directory.has_record(node) && !directory.may_serve(node, prefix);
             let is_kept = match it.is_served {
                 true => now - it.last < IDLE_AFTER,
-                false => directory.remembers(prefix) || now - it.last < MISSED_FOR,
+                false => directory.is_current(prefix) || now - it.last < MISSED_FOR,
             };
             self.dropped.extend((!is_kept).then_some(prefix));
             is_stranded |= is_kept && is_withdrawn;

@@ -10,7 +10,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::NodeId;
-use neap_packet::{Guards, Holding, Owner, SavedAnycast};
+use neap_packet::{Guards, SavedAnycast};
 use serde::{Deserialize, Serialize};
 
 pub use self::far_ends::{FarPlace, FarUse, SavedFarEnds, SavedTenantUse};
@@ -93,13 +93,12 @@ pub struct KnownNode {
     /// Those of them that are its own addresses, and those that it has lost its way to.
     pub addresses: Vec<IpNet>,
     pub suspended: Vec<IpNet>,
-    /// These are the rest of its [`Guards`].
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub token: Option<u64>,
+    /// See [`Guards::withdrawn`].
+    #[serde(rename = "merged", skip_serializing_if = "BTreeSet::is_empty")]
+    pub withdrawn: BTreeSet<IpNet>,
+    /// Files up to 0.4.1 have more of those here, apart for each machine that has had the id.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub former: Vec<Holding>,
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub merged: BTreeSet<IpNet>,
+    pub former: Vec<FormerHolder>,
     pub unreachable: bool,
     /// In seconds since 1970. While the node is reachable, it is rounded down to a minute.
     pub last_reached: Option<u64>,
@@ -108,18 +107,25 @@ pub struct KnownNode {
     pub lost_at: Option<u64>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FormerHolder {
+    prefixes: Vec<IpNet>,
+}
+
 impl KnownNode {
     pub fn guards(&self) -> Guards {
-        let owner = Owner { name: self.name.clone(), addresses: self.addresses.clone(), token: self.token };
-        let latest = Holding { owner, prefixes: self.prefixes.iter().map(IpNet::trunc).collect() };
-        Guards { latest, former: self.former.clone(), merged: self.merged.clone() }
+        let prefixes: BTreeSet<_> = self.prefixes.iter().map(IpNet::trunc).collect();
+        let withdrawn = self.withdrawn.iter().chain(self.former.iter().flat_map(|it| &it.prefixes));
+        let withdrawn = withdrawn.map(IpNet::trunc).filter(|it| !prefixes.contains(it)).collect();
+        Guards { name: self.name.clone(), addresses: self.addresses.clone(), prefixes, withdrawn }
     }
 
     /// `suspended` are those of them that the node has lost its way to.
     pub fn set_guards(&mut self, guards: &Guards, suspended: &[IpNet]) {
-        let Guards { latest: Holding { owner, prefixes }, former, merged } = guards.clone();
-        (self.name, self.token, self.former, self.merged) = (owner.name, owner.token, former, merged);
-        self.addresses = owner.addresses.into_iter().filter(|it| prefixes.contains(it)).collect();
+        let Guards { name, addresses, prefixes, withdrawn } = guards.clone();
+        (self.name, self.withdrawn, self.former) = (name, withdrawn, Vec::new());
+        self.addresses = addresses.into_iter().filter(|it| prefixes.contains(it)).collect();
         (self.prefixes, self.suspended) = (prefixes.into_iter().collect(), suspended.to_vec());
     }
 

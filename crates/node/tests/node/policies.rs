@@ -316,7 +316,7 @@ fn a_revoked_id_stays_guarded_even_where_nodes_without_a_policy_still_reach_it()
     fleet.network.run_for(Span::secs(3));
     assert_eq!(fleet.network.peer(1, "to3").state, PeerState::Revoked);
     assert_eq!(fleet.arrived(&streams), 0);
-    assert!(fleet.network[1].guards("10.1.0.0/24") && !fleet.network[2].guards("10.1.0.0/24"));
+    assert!(fleet.network[1].guards("10.1.0.0/24"));
 }
 
 #[test]
@@ -624,31 +624,28 @@ fn a_node_that_starts_without_a_policy_serves_no_network_until_it_knows_the_tena
 }
 
 #[test]
-fn a_network_that_is_taken_from_an_unreachable_node_loses_its_guard() {
-    for (nodes, restarts) in [(2, false), (2, true), (3, false), (3, true)] {
-        let mut fleet = Fleet::running(nodes, &[(1, 2), (1, 3)][..nodes - 1], false);
+fn a_network_that_leaves_the_policy_stays_guarded_until_it_is_forgotten() {
+    for (format, is_dead, restarts) in (0..8).map(|it| (1 + it % 2, it & 2 > 0, it & 4 > 0)) {
+        let mut fleet = Fleet::new(3, &[(1, 2), (1, 3)], false);
+        fleet.format = Some(format);
         fleet.set(2, "config.announce = ['10.1.0.0/24', '172.16.0.0/16']");
+        fleet.network.start_all();
         fleet.applied("");
-        fleet.network.crash(2);
+        if is_dead {
+            fleet.network.crash(2);
+        }
+        fleet.unset("'172.16.0.0/16'");
+        fleet.hand_over(1, &fleet.write()).unwrap();
         fleet.network.run_for(Span::secs(15));
         if restarts {
             fleet.network.restart(1);
+            fleet.network.run_for(Span::secs(25));
         }
-        fleet.unset("'172.16.0.0/16'");
-        // Only a third node shows node 1 that it is not itself cut off.
-        if nodes == 2 {
-            assert!(fleet.refused("").contains("hears no other node; if they are running, 172.16.0.0/16"));
-            assert!(fleet.network[1].guards("172.16.0.0/16"));
-        }
-        assert_eq!(fleet.lacking(if nodes == 2 { "--force" } else { "" }), [(2, Reason::Unreachable)]);
+        assert!(fleet.network[1].guards("172.16.0.0/16"), "{format} {is_dead} {restarts}");
+        fleet
+            .network
+            .ask(1, Request::Forget { node: if is_dead { "node2" } else { "172.16.0.0/16" }.into() });
         assert!(fleet.network[1].guards("10.1.0.0/24") && !fleet.network[1].guards("172.16.0.0/16"));
-        // It comes back with its old record, as the new policy does not reach it.
-        fleet.network.wire(1, 2).drop_if(|datagram| PolicyFrame::decode(&datagram.bytes).is_some());
-        fleet.network.start(2);
-        fleet.network.until("node 2 is back", |it| it.status(1).reachable == nodes - 1);
-        fleet.network.run_for(Span::secs(1));
-        assert_eq!(fleet.version(2), 2);
-        assert!(!fleet.network[1].guards("172.16.0.0/16"));
     }
 }
 
@@ -863,7 +860,11 @@ fn what_the_policy_lists_is_guarded_though_it_is_never_announced() {
             guarded_after(|it| _ = it.network.ask(1, Request::Forget { node: "10.1.0.0/24".into() })),
             [true; 4]
         );
-        assert_eq!(guarded_after(|it| it.unset("'10.1.0.0/24',")), [false, true, true, true]);
+        assert_eq!(guarded_after(|it| it.unset("'10.1.0.0/24',")), [true; 4]);
+        assert_eq!(
+            guarded_after(|it| _ = it.network.ask(1, Request::Forget { node: "10.1.0.0/24".into() })),
+            [false, true, true, true]
+        );
         assert_eq!(guarded_after(|it| it.set(2, "revoked = true")), [false, true, true, true]);
     }
 }

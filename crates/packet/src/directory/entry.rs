@@ -38,9 +38,10 @@ pub enum Change {
     Remote,
     /// It belongs to the overlay, but no node that announces it is reachable or remembered.
     Unreachable,
-    /// It belongs to the overlay, but its node has lost the way to it or has yet to announce it, or it is refused here for now.
+    /// It belongs to the overlay, but its node has lost the way to it, has withdrawn it or has yet to announce it, or it
+    /// is refused here for now.
     Suspended,
-    /// It was withdrawn, or is now this node's own.
+    /// It needs no guard of its own: it was forgotten, was withdrawn inside a range, or is now this node's own.
     Gone,
 }
 
@@ -54,8 +55,10 @@ pub enum Role {
     Suspended,
     /// It is refused here, as when it is not the node's to announce. Its traffic is still meant for the overlay.
     Forbidden,
-    /// No present record has it, but its owner has not withdrawn it either.
+    /// The node's last record had it, and has expired.
     Absent,
+    /// Only an earlier record had it.
+    Withdrawn,
 }
 
 impl Role {
@@ -72,7 +75,7 @@ impl Role {
 
     /// The prefix stays the overlay's, though the node does not serve it.
     pub fn is_withheld(self) -> bool {
-        matches!(self, Self::Suspended | Self::Forbidden | Self::Absent)
+        self >= Self::Suspended
     }
 }
 
@@ -114,7 +117,9 @@ pub struct Entry {
     is_cut_off: bool,
     /// Since when another node has been clearly nearer than the chosen one.
     outdone_since: Option<Time>,
-    /// The last run guarded the prefix, and no node's claim to it has ended since.
+    /// Until when its senders get no errors, if it is lost and lies in a range.
+    pub lingers_until: Time,
+    /// The host guards the prefix on nobody's account, as on the last run's word, and no node's claim to it has ended since.
     pub orphaned: bool,
     /// The fleet's policy gives it to another node.
     pub is_listed: bool,
@@ -151,7 +156,12 @@ impl Entry {
 
     /// The nodes whose present records have it, or have it suspended.
     pub fn present_claimants(&self) -> impl Iterator<Item = NodeId> {
-        self.nodes_whose(|role| role != Role::Absent)
+        self.nodes_whose(|role| role < Role::Absent)
+    }
+
+    /// Whether it is guarded only for having been announced once.
+    pub fn is_withdrawn(&self) -> bool {
+        !self.is_listed && !self.claims.is_empty() && self.claims.iter().all(|it| it.1 == Role::Withdrawn)
     }
 
     /// Whether a node has it as its own address.
@@ -192,13 +202,14 @@ impl Entry {
 
     /// The nodes that may send from it, in order. A gateway's LAN comes back a moment before its announcement does.
     pub fn speakers(&self) -> impl Iterator<Item = NodeId> {
-        self.nodes_whose(|role| !matches!(role, Role::Forbidden | Role::Absent) && self.stands(role))
+        self.nodes_whose(|role| role < Role::Forbidden && self.stands(role))
     }
 
     pub fn state(&self, me: NodeId) -> Change {
         match self.chosen {
             Some(node) if node != me => Change::Remote,
             None if self.announcers() == 0 && self.present_claimants().next().is_some() => Change::Suspended,
+            None if self.is_withdrawn() => Change::Suspended,
             None if self.orphaned || !self.claims.is_empty() => Change::Unreachable,
             None if self.is_listed => Change::Suspended,
             _ => Change::Gone,

@@ -13,7 +13,7 @@ use neap_core::{NodeId, Record, Roles, Span, Time};
 use super::{Change, Directory, Guards, Recollection};
 use crate::anycast::GRACE;
 use crate::filter::Refusal;
-use crate::prefix_table::{Service, Slot};
+use crate::prefix_table::{Lapse, Service, Slot};
 
 /// A new daemon has heard of a live node within this time.
 const HEARD_WITHIN: Span = Span::secs(2);
@@ -81,14 +81,14 @@ impl Directory {
         known: Recollection<'_>,
         check: impl FnMut(IpNet) -> Result<(), Refusal>,
     ) {
-        let owner = self.guards.get(&node).map(|it| it.latest.owner.clone()).unwrap_or_default();
+        let name = self.guards.get(&node).map(|it| it.name.clone()).unwrap_or_default();
         let suspended: BTreeSet<_> = known.suspended.iter().collect();
         let served = known.prefixes.iter().filter(|it| !suspended.contains(it));
         let prefixes = known.addresses.iter().chain(served).copied().collect();
         // This is not the node's own word, so it must withdraw nothing.
         let addresses = known.addresses.len() as u16;
-        let roles = Some(Roles { addresses, suspended: true, token: owner.token, ..Roles::default() });
-        let record = Record { name: owner.name, prefixes, roles, ..Record::default() };
+        let roles = Some(Roles { addresses, suspended: true, ..Roles::default() });
+        let record = Record { name, prefixes, roles, ..Record::default() };
         self.set_checked_record(node, Some(&record), check);
         self.recall.unheard.insert(node, known.was_reachable);
     }
@@ -111,6 +111,7 @@ impl Directory {
                         service: Service::Held,
                         speakers: entry.speakers().collect(),
                         standby: None,
+                        lapse: Lapse::None,
                     }),
                 );
             } else {

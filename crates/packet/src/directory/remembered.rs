@@ -9,6 +9,8 @@ use neap_core::{NodeId, Span, Time};
 /// How long a prefix waits for its node before it counts as lost. That covers a daemon that is down for 3 s, and leaves
 /// a standby time to take over within the 10 s of repair.
 pub const AWAIT: Span = Span::secs(4);
+/// A repair takes less than this. Until then the senders to a lost prefix lose packets, rather than get errors.
+pub const LINGER: Span = Span::secs(10);
 /// How long an anycast address waits for the node that had its new connections. Any other can serve them, but would keep
 /// them for life.
 pub(super) const NEIGHBOURS_ANSWER: Span = Span::secs(1);

@@ -203,6 +203,7 @@ impl Machine {
     fn adopt(&mut self, now: Now, settings: Settings) {
         self.give(now, Input::Host(self.host(settings.in_force.clone()).into()));
         self.daemon.as_mut().unwrap().settings = settings;
+        self.change_routes(now, Vec::new());
     }
 
     fn adopt_policy(&mut self, now: Now, packed: &[u8]) -> Result<(), String> {
@@ -257,7 +258,10 @@ impl Machine {
 
     /// Whether the prefix is kept off the default route.
     pub fn guards(&self, prefix: &str) -> bool {
-        self.routes.contains_key(&prefix.parse().unwrap())
+        let prefix: IpNet = prefix.parse().unwrap();
+        let is_own = self.file().addresses.contains(&prefix);
+        let is_declared = || self.settings().in_force.sealed_ranges().iter().any(|it| it.contains(&prefix));
+        self.routes.contains_key(&prefix) || self.is_running() && !is_own && is_declared()
     }
 
     pub fn start(&mut self, now: Now, seed: u64) {
@@ -450,6 +454,9 @@ impl Machine {
                 Change::Suspended => self.routes.insert(prefix, now.time),
                 Change::Unreachable => self.routes.insert(prefix, until.min(now.time + LINGER)),
             };
+        }
+        for range in self.settings().in_force.sealed_ranges() {
+            self.routes.entry(range).or_insert(now.time);
         }
         let facts = self.facts(now.time, changes.iter().map(|&(prefix, _)| prefix));
         self.daemon.as_mut().unwrap().node.handle(now, Input::Facts(facts.into()));

@@ -1,4 +1,4 @@
-//! An exit's client stays sealed while the policy lists any exit.
+//! An exit's client stays sealed until its own operator says otherwise.
 
 use neap_api::control::{Answer, Request};
 use neap_core::Span;
@@ -78,8 +78,10 @@ fn the_operator_can_still_give_a_client_its_default_route_back() {
         },
         |fleet| {
             fleet.unset(EXIT);
-            assert!(fleet.refused("").contains("unencrypted"));
+            assert!(fleet.refused("").contains("it lists no exit"));
             fleet.applied("--force");
+            assert!(is_sealed_for(fleet, 5));
+            fleet.network.ask(1, Request::Forget { node: "node2".into() });
         },
     ];
     for (number, way) in ways.into_iter().enumerate() {

@@ -153,7 +153,7 @@ fn forget_names_a_network_that_stays_refused() {
     let mut it = Operator::new(true, 3);
     it.fleet.network.stop(3);
     it.fleet.network.run_for(Span::secs(15));
-    assert!(it.forget(1, "node3").contains(r#""listed":["10.1.0.0/24"]"#));
+    assert!(it.forget(1, "node3").contains(r#""listed":["10.1.0.0/24""#));
     assert!(it.fleet.network[1].guards("10.1.0.0/24"));
 }
 

@@ -1,4 +1,4 @@
-//! A guard goes only on its owner's word, whatever else happens to the fleet or the host.
+//! A guard goes only on the operator's word, whatever else happens to the fleet or the host.
 
 use std::fs;
 
@@ -30,22 +30,11 @@ fn a_node_that_gets_a_gateways_id_lifts_none_of_its_guards_until_the_operator_fo
     drop(flood);
     assert_eq!(world.leaked(1), 0);
     let why = world.try_neap(1, "why 10.60.1.9").unwrap_err();
-    assert!(why.contains("node2 (id 2) announced 10.60.1.9"), "{why}");
+    assert!(why.contains("has withdrawn 10.60.1.0/24"), "{why}");
 
+    assert!(world.neap(1, "forget twin").contains("10.60.1.0/24"));
     assert!(world.try_neap(1, "forget twin").unwrap_err().contains("is reachable"));
-    assert!(world.neap(1, "forget node2").contains("10.60.1.0/24"));
     assert_eq!([LAN_HOSTS[0], "10.9.0.5"].map(|it| world.way(1, it)), ["default", "overlay"]);
-}
-
-#[test]
-fn a_gateway_that_is_renamed_and_restarted_still_withdraws_its_network() {
-    let _together = together();
-    let mut world = gateways(2, LAN);
-    world.until("the gateway serves the LAN", || world.is_served_by(1, "node2"));
-    world.until("it is saved", || world.read(2, "state/state.json").contains("\"token\""));
-    [(LAN, ""), ("'node2'", "'renamed'")].into_iter().for_each(|(from, to)| edit(&world, 2, from, to));
-    world.crash_and_start(2);
-    world.until("the guards are lifted", || LAN_HOSTS.map(|it| world.way(1, it)) == ["default"; 2]);
 }
 
 #[test]
@@ -79,7 +68,7 @@ fn a_new_route_in_a_full_table_waits_until_there_is_room() {
 }
 
 #[test]
-fn a_route_that_goes_with_its_next_hop_object_stays_guarded_until_its_gateway_forgets_it() {
+fn a_route_that_goes_with_its_next_hop_object_stays_guarded_until_it_is_forgotten() {
     let _together = together();
     let world = gateways(2, "announce_table = 100");
     world.run(2, "ip nexthop add id 1 via 10.60.1.2 dev lan && ip route add 10.71.0.0/24 nhid 1 table 100");
@@ -87,31 +76,8 @@ fn a_route_that_goes_with_its_next_hop_object_stays_guarded_until_its_gateway_fo
     world.run(2, "ip nexthop delete id 1");
     world.until("it is withdrawn", || !world.routes_to(1, "10.71.0.0/24"));
     assert_eq!(world.way(1, "10.71.0.1"), "refused");
-    world.neap(2, "forget 10.71.0.0/24");
+    world.neap(1, "forget 10.71.0.0/24");
     world.until("the guard is lifted", || world.way(1, "10.71.0.1") == "default");
-}
-
-#[test]
-fn addresses_that_are_withdrawn_beside_hundreds_of_lost_ones_lose_their_guards() {
-    let _together = together();
-    let mut world = gateways(3, "");
-    world.reload(3, &format!("announce_table = 100\n{}", world.read(3, "toml"))).unwrap();
-    let routes = |count, route: &str| {
-        world.run(3, &format!("seq {count} | sed 's|.*|route {route} table 100|' | ip -batch -"))
-    };
-    routes(300, "add fd51::& dev lan proto bird");
-    routes(100, "add fd52::& dev lan");
-    world
-        .until("they are routed", || ["fd51::300", "fd52::100"].map(|it| world.way(1, it)) == ["overlay"; 2]);
-    world.run(3, "ip -6 route flush table 100 proto bird");
-    world.until_refused(1, &["fd51::300"]);
-    routes(100, "delete fd52::&");
-    world.until("their guards are lifted", || !world.run(1, "ip -6 route").contains("fd52::"));
-    edit(&world, 3, "'fd00:9::3'", "'fd00:9::33'");
-    world.until("it is saved", || world.read(3, "state/state.json").contains("\"withdrawn\": [\n"));
-    world.crash_and_start(3);
-    world.until("so is that of an address that went in a restart", || world.way(1, "fd00:9::3") == "default");
-    assert_eq!(world.way(1, "fd51::300"), "refused");
 }
 
 #[test]
@@ -155,51 +121,14 @@ fn a_network_stays_in_use_when_the_name_of_a_peer_that_was_never_heard_leads_int
     world.until("the network is in use", || world.is_served_by(1, "node2"));
 }
 
-/// Whether the gateway's LAN stays refused once a copy of its disk, without that network, has run on a machine with this id.
-fn is_guarded_beside_a_clone(machine: &str) -> bool {
+#[test]
+fn a_gateway_that_restarts_without_its_network_lifts_none_of_its_guards() {
     let _together = together();
     let mut world = gateways(2, LAN);
-    let id = world.path(2, "etc");
-    fs::create_dir(&id).unwrap();
-    fs::write(world.path(2, "prelude"), format!("mount --bind {id:?} /etc")).unwrap();
-    world.crash(2);
-    let _ = fs::remove_dir_all(world.path(2, "state"));
-    fs::write(id.join("machine-id"), "a1").unwrap();
-    world.start(2);
-    world.converge();
     world.until("the gateway serves the LAN", || world.is_served_by(1, "node2"));
-    world.until("it is saved", || world.read(2, "state/state.json").contains("10.60.1.0"));
-    fs::write(id.join("machine-id"), machine).unwrap();
     edit(&world, 2, LAN, "announce_via_default = ['10.70.0.0/24']");
     world.crash_and_start(2);
-    world.until("the clone is heard", || world.routes_to(1, "10.70.0.0/24"));
+    world.until("it is heard", || world.routes_to(1, "10.70.0.0/24"));
     world.neap(1, "reload");
-    world.way(1, LAN_HOSTS[0]) != "default"
-}
-
-#[test]
-fn a_copy_of_a_gateways_disk_on_another_machine_lifts_none_of_its_guards() {
-    assert!(is_guarded_beside_a_clone("b2"));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a whole copy is the owner")]
-fn nor_does_one_that_has_the_machines_id_too() {
-    assert!(is_guarded_beside_a_clone("a1"), "known issue: a whole copy is the owner");
-}
-
-#[test]
-#[should_panic(expected = "known issue: it might be a clone")]
-fn a_gateway_that_is_renamed_and_renumbered_at_once_still_withdraws_its_network() {
-    let _together = together();
-    let mut world = gateways(2, LAN);
-    world.until("the gateway serves the LAN", || world.is_served_by(1, "node2"));
-    world.neap(2, "reload");
-    for (from, to) in [(LAN, ""), ("'node2'", "'renamed'"), ("10.9.0.2", "10.9.0.5"), ("9::2", "9::5")] {
-        edit(&world, 2, from, to);
-    }
-    world.crash_and_start(2);
-    world.until("it is heard", || world.way(1, "10.9.0.5") == "overlay");
-    world.neap(1, "reload");
-    assert_eq!(world.way(1, LAN_HOSTS[0]), "default", "known issue: it might be a clone");
+    assert_eq!(LAN_HOSTS.map(|it| world.way(1, it)), ["refused"; 2]);
 }
