@@ -10,7 +10,7 @@ use serde::{Serialize, Serializer};
 
 use crate::control::policy::hex;
 use crate::control::tenants::digest_text;
-use crate::map::{FleetMap, Flows, Node, NodePolicy, NodeState, Tunnel};
+use crate::map::{FleetMap, Flows, Node, NodePolicy, NodeState, Tunnel, stem};
 use crate::units::{MBIT, excess_share, millis};
 
 /// Quick to gather. It is serialised as a [`FleetMap`], so that work falls to the client's thread.
@@ -30,12 +30,6 @@ struct Known {
     tenants: Option<u64>,
     /// The map's list, for a node that gave no answer.
     adjacencies: Vec<Adjacency>,
-}
-
-/// A name without its number, as `fra` for `fra-01`.
-pub(crate) fn stem(name: &str) -> &str {
-    let stem = name.trim_end_matches(|c: char| c.is_ascii_digit()).trim_end_matches(['-', '_', '.', ' ']);
-    if stem.is_empty() { name } else { stem }
 }
 
 /// The tunnels are all of one sender's.

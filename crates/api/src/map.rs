@@ -6,7 +6,6 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::control::errand::Suspect;
-use crate::findings::stem;
 use crate::text::Plain;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -228,18 +227,7 @@ impl FleetMap {
 
     /// The ids of the nodes that working tunnels join to `start`, if only it and the `relays` pass anything on.
     pub fn reach(&self, start: u16, relays: &BTreeSet<u16>) -> BTreeSet<u16> {
-        let mut neighbours = BTreeMap::<_, Vec<_>>::new();
-        for (a, b) in self.tunnels.iter().filter(|it| !it.down).filter_map(|it| Some((it.from_id, it.to_id?)))
-        {
-            neighbours.entry(a).or_default().push(b);
-            neighbours.entry(b).or_default().push(a);
-        }
-        let (mut reached, mut open) = (BTreeSet::from([start]), vec![start]);
-        while let Some(node) = open.pop() {
-            let next = neighbours.remove(&node).into_iter().flatten();
-            open.extend(next.filter(|&far| reached.insert(far) && relays.contains(&far)));
-        }
-        reached
+        Neighbours::new(self.tunnels.iter().filter(|it| !it.down)).reach(start, relays)
     }
 
     /// Keeps the tunnels with any of these troubles. Nodes that gave no answer stay, as they may hide more,
@@ -276,4 +264,34 @@ impl FleetMap {
             if unasked { " at this node" } else { "" },
         )
     }
+}
+
+/// The nodes that some tunnels join to each node, by its id.
+pub struct Neighbours(BTreeMap<u16, Vec<u16>>);
+
+impl Neighbours {
+    pub fn new<'a>(tunnels: impl Iterator<Item = &'a Tunnel>) -> Self {
+        let mut neighbours = BTreeMap::<_, Vec<_>>::new();
+        for (a, b) in tunnels.filter_map(|it| Some((it.from_id, it.to_id?))) {
+            neighbours.entry(a).or_default().push(b);
+            neighbours.entry(b).or_default().push(a);
+        }
+        Self(neighbours)
+    }
+
+    /// The nodes that are joined to `start`, if only it and the `relays` pass anything on.
+    pub fn reach(&self, start: u16, relays: &BTreeSet<u16>) -> BTreeSet<u16> {
+        let (mut reached, mut open) = (BTreeSet::from([start]), vec![start]);
+        while let Some(node) = open.pop() {
+            let next = self.0.get(&node).into_iter().flatten().copied();
+            open.extend(next.filter(|&far| reached.insert(far) && relays.contains(&far)));
+        }
+        reached
+    }
+}
+
+/// A name without its number, as `fra` for `fra-01`.
+pub(crate) fn stem(name: &str) -> &str {
+    let stem = name.trim_end_matches(|c: char| c.is_ascii_digit()).trim_end_matches(['-', '_', '.', ' ']);
+    if stem.is_empty() { name } else { stem }
 }

@@ -101,6 +101,16 @@ pub struct NotSafe {
     pub words: String,
 }
 
+/// A check whose daemon does not answer has seen nothing.
+pub(crate) fn unknown_if_silent(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(control::Error::Unreachable { .. }) => {
+            NotSafe { verdict: Verdict::Unknown, words: format!("{error:#}") }.into()
+        }
+        _ => error,
+    }
+}
+
 /// The exit status of a command that has failed so. 2 is left to a wrong command line.
 pub fn exit_status(error: &anyhow::Error) -> u8 {
     match error.downcast_ref() {

@@ -21,6 +21,8 @@ pub type Shared = (BTreeSet<IpAddr>, BTreeSet<IpNet>);
 pub struct Intent {
     pub routes: BTreeMap<IpNet, Change>,
     pub shared: Option<Shared>,
+    /// Whether the site's routers should stop learning the overlay's routes from this host.
+    pub is_withdrawn: Option<bool>,
     /// Where encrypted peers must be reached by the host's own routes, though the overlay has a route or a guard there.
     pub bypassed: Option<BTreeSet<IpNet>>,
     /// Other nodes' prefixes that seem not to be in this node's networks. With an address, that machine in one of those

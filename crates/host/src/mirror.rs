@@ -251,7 +251,7 @@ fn via(gateway: &RouteVia) -> Option<IpAddr> {
 
 fn next_hops(message: &RouteMessage, objects: &NextHops) -> Vec<Route> {
     let leads_on = matches!(message.header.kind, RouteType::Unicast | RouteType::Local);
-    let foreign = u8::from(message.header.protocol) != PROTOCOL;
+    let foreign = u8::from(message.header.protocol) != PROTOCOL && !crate::routes::is_unlearned(message);
     let Some(bare) = bare(message).filter(|_| leads_on && foreign) else { return Vec::new() };
     let next_hop_object = message
         .attributes

@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ipnet::IpNet;
 use neap_api::control::Drained;
 use neap_api::text::{self, Plain};
 use neap_core::{Span, Time};
+use neap_packet::{Directory, is_default};
 
 use crate::context::Context;
+use crate::interface::HostRequest;
 use crate::peers::Peers;
 use crate::records::Records;
 use crate::saved::Update;
@@ -37,6 +40,8 @@ pub struct Drains {
     changed: Time,
     tickets: Tickets,
     last_ticket: u64,
+    /// What the host was last told about showing its routes to the site's routers.
+    is_withdrawn: Option<bool>,
 }
 
 impl Drains {
@@ -47,6 +52,7 @@ impl Drains {
             changed: Time(0),
             tickets: Tickets::new(),
             last_ticket: 0,
+            is_withdrawn: None,
         }
     }
 
@@ -77,6 +83,21 @@ impl Drains {
             self.changed = now;
             cx.router.set_drained(now, drained);
             records.node_drained(cx, now, peers, drained);
+        }
+    }
+
+    /// A drained gateway stops offering the overlay's routes to its site's routers, for as long as each of its networks
+    /// has another gateway that is reachable and undrained. Otherwise it is their last resort.
+    pub fn review_offer(&mut self, cx: &mut Context, directory: &Directory) {
+        let is_network = |it: &&IpNet| !is_default(**it) && it.prefix_len() < it.max_prefix_len();
+        let is_withdrawn = self.is_in_force && {
+            let networks = BTreeSet::from_iter(directory.prefixes(cx.config.id).iter().filter(is_network));
+            let others = cx.routed.iter().filter(|&&it| it != cx.config.id && !cx.is_known_drained(it));
+            let served = others.flat_map(|&it| directory.prefixes(it)).filter(|it| networks.contains(it));
+            !networks.is_empty() && BTreeSet::from_iter(served) == networks
+        };
+        if self.is_withdrawn.replace(is_withdrawn) != Some(is_withdrawn) {
+            cx.out.ask_host(HostRequest::Withdrawn(is_withdrawn));
         }
     }
 

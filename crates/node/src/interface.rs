@@ -115,6 +115,7 @@ pub enum Output {
 pub enum HostRequest {
     Routes(Vec<(IpNet, Change)>),
     Shared(Shared),
+    Withdrawn(bool),
     Bypassed(BTreeSet<IpNet>),
     Reached(Vec<(IpAddr, IpAddr)>),
 }

@@ -305,12 +305,12 @@ impl Node {
     fn follow_config(&mut self, now: Time) {
         self.sla.far_ends.follow_tenants(&self.cx, now, self.policies.is_uninstructed(&self.cx.config));
         self.drains.enforce(&mut self.cx, now, &self.peers, &mut self.records);
-        self.announce_roles(now);
         let difference = self.peers.match_config(&mut self.cx, now);
         if !difference.leaving.is_empty() {
             self.remove_peers(now, &difference.leaving);
         }
         self.peers.add_all(&mut self.cx, now, &self.prefixes, &difference.new);
+        self.announce_roles(now);
     }
 
     fn remove_peers(&mut self, now: Time, links: &[LinkId]) {
@@ -329,6 +329,7 @@ impl Node {
         if let Some(roles) = &mut record.roles {
             roles.tenants = self.cx.plane.traffic.tenants.rules().digest();
             roles.drained = self.drains.is_node_drained() || self.shutdown.has_begun();
+            roles.drained_tunnels = self.peers.iter().filter(|it| it.1.drained).take(255).count() as u8;
             // An exit's clients stay through a stop, so that must not hide a drain from them.
             roles.stopping = !self.drains.is_news(now) && self.shutdown.has_begun();
             // A node that has not been told its networks has not given them up.
@@ -465,6 +466,7 @@ impl Node {
         self.take_events(now);
         self.records.end_turn(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
         if self.sla.tend(&self.cx, now) {
+            self.review_offer();
             let troubles = self.records.take_host_troubles();
             self.sla.update(&mut self.cx, now, &self.prefixes, &self.host.guards, troubles);
         }
@@ -550,7 +552,15 @@ impl Node {
     fn drain(&mut self, now: Time, peer: Option<&str>, wish: Wish) -> Answer {
         let outcome = self.drains.request(&mut self.cx, now, &mut self.peers, &mut self.records, peer, wish);
         self.announce_roles(now);
+        self.review_offer();
         outcome.map_or_else(Answer::refused, Answer::Drained)
+    }
+
+    /// A daemon that is starting or stopping lacks routes to the other gateways for reasons of its own.
+    fn review_offer(&mut self) {
+        if !self.drains.is_node_drained() || self.startup.is_settled() && !self.shutdown.has_begun() {
+            self.drains.review_offer(&mut self.cx, self.prefixes.directory());
+        }
     }
 
     fn forget(&mut self, now: Time, what: &str) -> Result<Answer, String> {
@@ -585,11 +595,8 @@ impl Node {
             }
             Errand::Senders { link, limit } => Answer::Senders(self.view().senders(now, link, limit)),
             Errand::Heirs { node } => Answer::Heirs(self.view().heirs(now, NodeId(node))),
-            Errand::AddressPairs { node } => {
-                Answer::AddressPairs(self.view().address_pairs(now, NodeId(node)))
-            }
-            Errand::Refusals { from, pairs } => {
-                self.view().refusals(NodeId(from), pairs).map_or_else(Answer::refused, Answer::AddressPairs)
+            Errand::Entering { since_ms } => {
+                Answer::Entering(self.view().entering(now, Span::millis(since_ms.into())))
             }
             Errand::Distrust => Answer::Distrust(self.view().distrust()),
             Errand::Replies => Answer::Replies(self.view().replies(now)),

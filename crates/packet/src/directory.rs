@@ -68,8 +68,9 @@ pub struct Directory {
     drained: BTreeSet<NodeId>,
     /// Those of them that are only stopping.
     stopping: BTreeSet<NodeId>,
-    /// When each drain that is no mere stop was first seen.
-    drained_since: BTreeMap<NodeId, Time>,
+    /// When each of a node's drains began, of itself or of its tunnels, and how many the new records have.
+    drains_since: BTreeMap<NodeId, Vec<Time>>,
+    drain_counts: BTreeMap<NodeId, usize>,
     entries: HashMap<IpNet, Box<Entry>>,
     /// The prefixes with more than one announcer.
     shared: BTreeSet<IpNet>,
@@ -111,7 +112,8 @@ impl Directory {
             claims: 0,
             drained: BTreeSet::new(),
             stopping: BTreeSet::new(),
-            drained_since: BTreeMap::new(),
+            drains_since: BTreeMap::new(),
+            drain_counts: BTreeMap::new(),
             entries: HashMap::default(),
             shared: BTreeSet::new(),
             vacant: BTreeMap::new(),
@@ -283,6 +285,10 @@ impl Directory {
         let before = self.release(node);
         self.drained.remove(&node);
         self.stopping.remove(&node);
+        // A stop is no drain, and nor does it end one.
+        let running = record.and_then(|it| it.roles).filter(|it| !it.stopping);
+        self.drain_counts
+            .extend(running.map(|it| (node, usize::from(it.drained) + usize::from(it.drained_tunnels))));
         self.recall.unheard.remove(&node);
         let mut guards = self.guards.remove(&node).unwrap_or_default();
         let had: BTreeSet<_> = guards.all().collect();
@@ -439,17 +445,18 @@ impl Directory {
         self.dirty.len()
     }
 
-    /// The way round a drained relay may have made another node the nearest. So the end of a drain ends the holds that
-    /// began during it.
+    /// Restores the choices from before each drain that has ended. A node's latest drain is taken to end first.
     fn follow_drains(&mut self, now: Time) {
-        let ended = self.drained_since.extract_if(.., |node, _| !self.drained.contains(node));
-        if let Some(since) = ended.map(|it| it.1).min() {
-            for &prefix in &self.shared {
-                self.entries.entry(prefix).and_modify(|entry| entry.end_hold_begun_since(since));
+        for (node, count) in std::mem::take(&mut self.drain_counts) {
+            let mut began = self.drains_since.remove(&node).unwrap_or_default();
+            if let Some(&since) = began.get(count) {
+                for &prefix in &self.shared {
+                    self.entries.entry(prefix).and_modify(|entry| entry.restore(now, since, LASTING));
+                }
+                self.dirty.extend(self.shared.iter().copied());
             }
-        }
-        for &node in self.drained.difference(&self.stopping) {
-            self.drained_since.entry(node).or_insert(now);
+            began.resize(count, now);
+            self.drains_since.extend((count > 0).then_some((node, began)));
         }
     }
 
@@ -495,7 +502,6 @@ impl Directory {
             if let Some(node) = restarting {
                 entry.resume(now, node);
             }
-            entry.note_drain(now, |node| self.drained.contains(node) && !self.stopping.contains(node));
             let is_drained = |node| self.drained.contains(&node) && Some(node) != restarting;
             let patience = if is_exit { LASTING } else { Span::ZERO };
             let chosen =
@@ -506,6 +512,9 @@ impl Directory {
             }
             let before = std::mem::replace(&mut entry.chosen, chosen);
             let moved = before != chosen;
+            if let Some(node) = before.filter(|_| moved && chosen.is_some()) {
+                entry.note_departure(now, node);
+            }
             if chosen.is_some_and(|node| node != self.me) {
                 self.first_heard = self.first_heard.min(now);
             }

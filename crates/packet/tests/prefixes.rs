@@ -70,7 +70,7 @@ fn a_gateway_whose_path_has_failed_is_left_at_once_and_not_taken_again_within_th
 }
 
 #[test]
-fn a_drain_that_is_soon_undone_brings_back_a_sender_for_whom_both_nodes_are_equally_near() {
+fn a_drain_that_is_undone_brings_back_a_sender_for_whom_both_nodes_are_equally_near() {
     let serves_after = |seconds: u64, stopping, metric| {
         let mut directory = Directory::new(NodeId(9));
         let mut announce = |node, at, drained: bool, metrics: [u32; 2]| {
@@ -85,8 +85,8 @@ fn a_drain_that_is_soon_undone_brings_back_a_sender_for_whom_both_nodes_are_equa
         announce(0, 100 + seconds, false, [metric, 1_200])
     };
     assert_eq!([1_000, 1_400, 3_000].map(|metric| serves_after(20, false, metric)), [0, 0, 1]);
-    // Neither a restart nor the end of long work is a reason to break connections again.
-    assert_eq!([serves_after(2, true, 1_000), serves_after(600, false, 1_000)], [1, 1]);
+    // A restart is no reason to break connections again.
+    assert_eq!([serves_after(2, true, 1_000), serves_after(600, false, 1_000)], [1, 0]);
 }
 
 #[test]
@@ -98,15 +98,6 @@ fn a_sender_goes_back_to_its_gateway_when_a_relays_drain_is_undone() {
     assert_eq!(serves(110, [2 * DRAIN + 4_000, 15_000]), Some(1), "a second drain does not wait either");
     assert_eq!(serves(116, [4_000, 15_000]), Some(0));
     assert_eq!(serves(120, [40_000, 15_000]), Some(0), "the return has started the hold");
-}
-
-#[test]
-#[should_panic(expected = "known issue: only a clear gain brings a sender back")]
-fn so_does_one_for_whom_both_gateways_are_about_equally_near() {
-    let mut serves = two_gateways(false);
-    assert_eq!(serves(0, [4_000, 4_500]), Some(0));
-    assert_eq!(serves(100, [DRAIN + 4_000, 4_500]), Some(1));
-    assert_eq!(serves(115, [4_000, 4_500]), Some(0), "known issue: only a clear gain brings a sender back");
 }
 
 #[test]

@@ -88,8 +88,9 @@ pub fn ask_json(
 ) -> Result<String, Error> {
     let line = daemon.exchange(request, timeout)?;
     match serde_json::from_str(&line) {
-        Ok(Refusal { error }) => Err(Error::Refused(error)),
-        Err(_) => Ok(line),
+        // Serde would take an array of one string for a struct too.
+        Ok(Refusal { error }) if line.starts_with('{') => Err(Error::Refused(error)),
+        _ => Ok(line),
     }
 }
 

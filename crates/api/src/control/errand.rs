@@ -12,8 +12,6 @@ use super::history::Entry;
 
 /// How long a daemon waits for another's reply. A measurement may have to wait its turn.
 pub const PATIENCE: Duration = Duration::from_secs(20);
-/// No answer to [`Errand::AddressPairs`] has more.
-pub const MOST_ADDRESS_PAIRS: usize = 100;
 /// A node's refusal of an errand that its release does not have. Every release uses these words.
 pub const UNKNOWN: &str = "it does not know this errand";
 
@@ -29,36 +27,34 @@ pub enum Errand {
     Recall(Recall),
     /// Finds a link's capacity, or that it is at least so much. Answered with a [`Measured`].
     Measure { link: u16, up_to_mbit: f64 },
-    /// Loads a link with so much in all for some seconds. Answered with a [`Rehearsed`], but refused by 0.3.0.
+    /// Loads a link with so much in all for some seconds. Answered with a [`Rehearsed`].
     Rehearse { link: u16, mbit: f64 },
     /// Answered with the numbers of the links that a peer's name, or its neighbour's, stands for.
     Links { peer: String },
     /// Whose traffic this link carries, or with none given, whose the node relays. Answered with [`Senders`].
     Senders { link: Option<u16>, limit: usize },
-    /// How the node's own traffic has fared in so many of the last milliseconds. Answered with [`Losses`], but refused by 0.4.0.
+    /// How the node's own traffic has fared in so many of the last milliseconds. Answered with [`Losses`].
     Losses { since_ms: u32 },
     /// Who would get the traffic for the prefixes that this node gives up when it is drained. Answered with [`Heir`]s.
     Heirs { node: u16 },
-    /// Answered with some [`FlowEnds`] of the node's flows to that one, but refused by 0.4.0.
-    AddressPairs { node: u16 },
-    /// Answered with those of the pairs that the node would refuse from that sender, but refused by 0.4.0.
-    Refusals { from: u16, pairs: Vec<FlowEnds> },
-    /// Answered with a [`Distrust`], but refused by 0.4.0.
+    /// Answered with a [`Distrust`].
     Distrust,
     /// What the node sends from each of its prefixes. Answered with [`Replies`].
     Replies,
+    /// Answered with those of the node's networks whose machines have sent through it in so many of the last milliseconds.
+    Entering { since_ms: u32 },
     /// Answered with the ids of the nodes that the node remembers, reachable or not.
     Known,
-    /// Answered with [`Suspect`]s, but refused by 0.4.0.
+    /// Answered with [`Suspect`]s.
     Suspects,
-    /// Answered with a [`PolicyStatus`](super::policy::PolicyStatus) or `null`, but refused by 0.3.0.
+    /// Answered with a [`PolicyStatus`](super::policy::PolicyStatus) or `null`.
     Policy,
-    /// Answered with a [`Carried`], but refused by 0.4.0.
+    /// Answered with a [`Carried`].
     Carried,
-    /// Answered with an [`Underlay`], but refused by 0.3.0.
+    /// Answered with an [`Underlay`].
     Underlay,
     /// The VXLAN and Geneve flows that enter at the node with a tenant's address and a VNI in no tenant.
-    /// Answered with [`Wrapped`]s, but refused by 0.4.0.
+    /// Answered with [`Wrapped`]s.
     Wrapped,
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
     Turn { drain: String, seconds: u8 },

@@ -11,7 +11,7 @@ use neap_api::text::Plain;
 use neap_config::policy::Policy;
 use serde::Serialize;
 
-use crate::check::{Check, NotSafe, Verdict};
+use crate::check::{Check, NotSafe, Verdict, unknown_if_silent};
 use crate::io::{DISK_TIMEOUT, Query, print};
 use crate::map::questions::census;
 use crate::policy::confirm::Confirmations;
@@ -77,6 +77,7 @@ pub(super) fn command(args: &Args, query: &Query) -> anyhow::Result<()> {
 pub fn apply(daemon: &dyn Daemon, args: &Args, say: &dyn Fn(&str)) -> (Report, anyhow::Result<()>) {
     let mut report = Report::default();
     let outcome = carry_out(daemon, args, say, &mut report);
+    let outcome = if args.check { outcome.map_err(unknown_if_silent) } else { outcome };
     let error = outcome.as_ref().err().map(|error| format!("{error:#}"));
     (Report { ok: outcome.is_ok(), error, ..report }, outcome)
 }

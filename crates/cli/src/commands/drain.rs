@@ -3,16 +3,16 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use neap_api::control::{self, Connections, DEFAULT_TIMEOUT, Daemon, Drained, Peer, Request, Status};
 use neap_api::text::Plain;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::check::NotSafe;
+use crate::check::{Check, NotSafe, Verdict, unknown_if_silent};
 use crate::io::{DISK_TIMEOUT, warn};
 use crate::map::shared::Shared;
-use crate::map::survey::{self, Verdict};
+use crate::map::survey::{self, Forecast};
 use crate::map::turn::Turn;
 use crate::map::watch::Watch;
 use crate::tables;
@@ -20,6 +20,7 @@ use crate::tables;
 /// A drain is complete once nothing has passed for this long.
 const QUIET: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+const UNWATCHED: &str = "drained, but cannot tell how the traffic fares";
 
 #[derive(clap::Args)]
 pub struct Subject {
@@ -62,8 +63,9 @@ pub struct Report {
     pub ok: bool,
     /// Whether the node or the tunnels are drained afterwards, if the daemon says.
     pub drained: Option<bool>,
-    /// What the check before the drain found. It is unknown without a check, if some traffic could not be counted,
-    /// and if a shaper may hold the traffic back or another gateway may refuse it.
+    /// What the checks before and after the drain found. There is none if it was forced, or if an error came first.
+    pub verdict: Option<Verdict>,
+    /// What the check before the drain found, if that was safe or unsafe.
     pub fits: Option<bool>,
     pub moved_mbit: Option<f64>,
     pub obstacles: Vec<String>,
@@ -72,14 +74,6 @@ pub struct Report {
     pub unsaved: Option<String>,
     /// What the command would have printed, or its error.
     pub message: String,
-}
-
-fn undecided(cause: String) -> NotSafe {
-    let words = format!(
-        "it is not known whether the traffic fits, as {cause}\n\
-         A drain would watch the traffic, and undo itself if that is lost."
-    );
-    NotSafe { verdict: crate::check::Verdict::Unknown, words }
 }
 
 /// Gives what the command prints.
@@ -94,12 +88,20 @@ pub fn report(daemon: &dyn Daemon, args: &Args) -> (Report, anyhow::Result<()>) 
     let drained =
         Target::named(daemon, &args.subject).and_then(|it| it.state()).ok().map(|(drained, _)| drained);
     let message = outcome.as_ref().map_or_else(|error| format!("{error:#}"), String::clone);
-    (Report { ok: outcome.is_ok(), drained, message, ..report }, outcome.map(drop))
+    let verdict = match &outcome {
+        Ok(_) => (!args.force).then_some(Verdict::Safe),
+        Err(error) => error.downcast_ref::<NotSafe>().map(|it| it.verdict),
+    };
+    (Report { ok: outcome.is_ok(), verdict, drained, message, ..report }, outcome.map(drop))
 }
 
 fn drain_and_note(daemon: &dyn Daemon, args: &Args, report: &mut Report) -> anyhow::Result<String> {
-    let target = Target::resolve(daemon, &args.subject)?;
-    if args.force || args.check {
+    let target = Target::resolve(daemon, &args.subject);
+    if args.check {
+        return target.and_then(|it| carry_out(&it, args, None, report)).map_err(unknown_if_silent);
+    }
+    let target = target?;
+    if args.force {
         return carry_out(&target, args, None, report);
     }
     let tell = |other: Plain<'_>| warn(format!("waiting for the drain of {other} to finish"));
@@ -116,30 +118,26 @@ fn carry_out(
     report: &mut Report,
 ) -> anyhow::Result<String> {
     let (daemon, &Args { check, force, wait, connections, .. }) = (target.daemon, args);
-    let verdict = (!force).then(|| survey::drain(daemon, &target.names, check)).transpose()?;
-    let Verdict { moved_mbit, unknown_mbit, obstacles, doubts, possible_refusals, watch, shared } =
-        verdict.unwrap_or_default();
-    report.obstacles.clone_from(&obstacles);
-    report.doubts = doubts.iter().flatten().chain(&possible_refusals).cloned().collect();
+    let forecast = (!force).then(|| survey::drain(daemon, &target.names, check)).transpose()?;
+    let Forecast { moved_mbit, check: mut found, unproven, is_rehearsed, watch, shared } =
+        forecast.unwrap_or_default();
+    report.obstacles.clone_from(&found.hazards);
+    report.doubts = [&found.doubts[..], &unproven].concat();
     report.moved_mbit = (!force).then_some(moved_mbit);
-    report.fits = Some(obstacles.is_empty())
-        .filter(|&fits| !force && (!fits || report.doubts.is_empty() && unknown_mbit == 0.0));
-    if unknown_mbit > 0.0 {
-        warn(format!(
-            "{unknown_mbit:.1} Mbit/s of this node's own traffic is not counted, as its far ends did not say whether it would move"
-        ));
+    report.fits =
+        Some(found.hazards.is_empty()).filter(|&fits| !force && (!fits || report.doubts.is_empty()));
+    let unchanged = match (check, found.verdict()) {
+        (true, Verdict::Safe) => "\nA drain would watch the traffic, and undo itself if that is lost.",
+        (true, _) => "",
+        (false, _) => "\nNothing has changed. To drain all the same, add --force.",
+    };
+    if check || wait == 0 || watch.is_none() {
+        found.doubts.extend(unproven);
     }
-    if !obstacles.is_empty() {
-        let outcome = if check { "" } else { "\nNothing has changed. To drain all the same, add --force." };
-        bail!("the traffic would not fit elsewhere:\n{}{outcome}", obstacles.join("\n"));
-    }
+    let heads = ["the traffic would not fit elsewhere", "it is not known whether the traffic fits elsewhere"];
+    ensure_safe(&found, heads, unchanged)?;
     if check {
-        let refusals = possible_refusals.join("\n");
-        ensure!(
-            refusals.is_empty(),
-            undecided(format!("another gateway could not be asked about all of it:\n{refusals}"))
-        );
-        return Ok(passed(moved_mbit, unknown_mbit, doubts)?);
+        return Ok(passed(moved_mbit, is_rehearsed));
     }
 
     let (drained, tickets) = target.change(|peer, _| Request::Drain { peer })?;
@@ -177,20 +175,30 @@ fn carry_out(
     Ok(outcome)
 }
 
-/// The words for a check that has found no obstacle.
-fn passed(moved_mbit: f64, unknown_mbit: f64, doubts: Option<Vec<String>>) -> Result<String, NotSafe> {
-    let moved = format!("{moved_mbit:.1} Mbit/s would move");
-    match doubts {
-        Some(doubts) if !doubts.is_empty() => {
-            Err(undecided(format!("a shaper may hold it back: {moved}\n{}", doubts.join("\n"))))
-        }
-        _ if unknown_mbit > 0.0 => Err(undecided(format!("some is not counted: at least {moved}"))),
-        None => Ok(format!("the traffic would fit elsewhere: {moved}")),
-        Some(_) => Ok(format!(
-            "the traffic would fit elsewhere: {moved}\n\
-             Its new tunnels carried as much for {:.0} s. Whether a shaper would hold it back later is not known.",
+/// Fails with the findings, between the head for an unsafe or an unknown check and the `tail`.
+fn ensure_safe(check: &Check, [if_unsafe, if_unknown]: [&str; 2], tail: &str) -> Result<(), NotSafe> {
+    let (verdict, lines) = (check.verdict(), check.lines().join("\n"));
+    let head = match verdict {
+        Verdict::Safe => return Ok(()),
+        Verdict::Unsafe => if_unsafe,
+        Verdict::Unknown => if_unknown,
+    };
+    Err(NotSafe { verdict, words: format!("{head}:\n{lines}{tail}") })
+}
+
+fn unwatched(error: control::Error) -> NotSafe {
+    NotSafe { verdict: Verdict::Unknown, words: format!("{UNWATCHED}: {error}") }
+}
+
+/// The words for a check that is safe.
+fn passed(moved_mbit: f64, is_rehearsed: bool) -> String {
+    let fits = format!("the traffic would fit elsewhere: {moved_mbit:.1} Mbit/s would move");
+    match is_rehearsed {
+        false => fits,
+        true => format!(
+            "{fits}\nIts new tunnels carried as much for {:.0} s. Whether a shaper would hold it back later is not known.",
             neap_core::REHEARSED_FOR.as_secs()
-        )),
+        ),
     }
 }
 
@@ -393,11 +401,13 @@ impl<'a> Passage<'a> {
             }
             self.check_stranded(shared)?;
             let is_back = self.look()?;
-            let wait = self.wait;
-            ensure!(
-                !self.is_late(),
-                "drained, but traffic still passes after {wait:?}, and may have no other way"
-            );
+            if self.is_late() {
+                let words = format!(
+                    "drained, but traffic still passes after {:?}, and may have no other way",
+                    self.wait
+                );
+                bail!(NotSafe { verdict: Verdict::Unsafe, words });
+            }
             if !is_back {
                 let took = (self.last_packet - self.began).as_secs_f64();
                 return Ok(format!("drained; the last packet passed after {took:.1} s"));
@@ -406,11 +416,20 @@ impl<'a> Passage<'a> {
     }
 
     /// A shared prefix's traffic is delivered here and not relayed, so only its senders know whether it is back.
+    /// What a shared network sends is not relayed either, and stops only when that network's router turns away.
     fn check_stranded(&self, shared: &Shared) -> anyhow::Result<()> {
-        let stranded = shared.stranded(self.target.daemon);
-        let stranded = stranded.context("drained, but cannot tell how the traffic fares")?.join("\n");
-        ensure!(stranded.is_empty(), "drained, but traffic still needs this node:\n{stranded}");
-        Ok(())
+        let daemon = self.target.daemon;
+        let mut entering = shared.entering(daemon, QUIET).map_err(unwatched)?;
+        while !entering.is_empty() && self.now() - self.began <= self.wait {
+            daemon.sleep(QUIET);
+            entering = shared.entering(daemon, QUIET).map_err(unwatched)?;
+        }
+        let mut hazards = shared.stranded(daemon).map_err(unwatched)?;
+        hazards.extend(entering.iter().map(|it| {
+            format!("{it} still sends through this node; lead its router to another gateway, and drain again")
+        }));
+        let heads = ["drained, but traffic still needs this node", UNWATCHED];
+        Ok(ensure_safe(&Check { hazards, doubts: Vec::new() }, heads, "")?)
     }
 
     /// Takes back what this command changed, if the traffic that went elsewhere is being lost.
@@ -418,12 +437,13 @@ impl<'a> Passage<'a> {
         let is_back = || self.target.packets().is_ok_and(|it| it != self.packets);
         let daemon = self.target.daemon;
         let moved = Some(self.began + watch.moves_until).filter(|&at| at <= self.now()).unwrap_or(self.began);
-        let harm = watch
-            .lasting_harm(daemon, is_back)
-            .and_then(|harm| if harm.is_empty() { watch.undelivered(daemon, moved) } else { Ok(harm) });
-        let harm = harm.context("drained, but cannot tell how the traffic fares")?.join("\n");
-        if harm.is_empty() {
-            return Ok(());
+        let check = match watch.lasting_harm(daemon, is_back).map_err(unwatched)? {
+            hazards if hazards.is_empty() => watch.undelivered(daemon, moved).map_err(unwatched)?,
+            hazards => Check { hazards, doubts: Vec::new() },
+        };
+        let heads = ["the traffic did not fit elsewhere after all", UNWATCHED];
+        if check.verdict() != Verdict::Unsafe {
+            return Ok(ensure_safe(&check, heads, "\nThe drain stays. `neap undrain` ends it.")?);
         }
         let (undone, _) = self.target.change(|peer, at| Request::Undrain { peer, ticket: tickets[at] })?;
         undone.unsaved.iter().for_each(|why| warn(format!("the drain may be back after a restart: {why}")));
@@ -431,7 +451,7 @@ impl<'a> Passage<'a> {
             Ok(_) => "The drain stays, as another command has asked for it too. `neap undrain` ends it.",
             Err(_) => "The drain has been undone. To keep it, add --force.",
         };
-        bail!("the traffic did not fit elsewhere after all:\n{harm}\n{outcome}")
+        Ok(ensure_safe(&check, heads, &format!("\n{outcome}"))?)
     }
 }
 

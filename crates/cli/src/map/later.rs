@@ -12,8 +12,9 @@ use neap_api::map::{FleetMap, NodeState, Tunnel};
 use neap_packet::is_default;
 
 use super::fit::{Demand, Drain, Fit, Shortage, TAKEN, fit};
-use super::refusals::{self, Refusals, Succession};
-use super::shared::{Choice, MOST_ASKED, passing, replies};
+use super::refusals::{self, Successions};
+use super::shared::{Choice, MOST_ASKED, WHERE_TO, passing, replies};
+use crate::check::Check;
 
 #[derive(Default)]
 pub(super) struct Later {
@@ -22,8 +23,8 @@ pub(super) struct Later {
     demands: Vec<Demand>,
     /// Some of that is clients who leave an exit that is not drained.
     pub changes_exit: bool,
-    /// Of the traffic that only this drain sends to another node.
-    pub refusals: Refusals,
+    /// What the nodes would refuse to which only this drain sends traffic.
+    pub refusals: Check,
 }
 
 /// The nodes that have a prefix in common with another. `own` are the id and the prefixes of this one.
@@ -38,13 +39,14 @@ fn sharing_nodes(daemon: &dyn Daemon, own: (u16, &[IpNet])) -> Result<BTreeSet<u
 }
 
 impl Later {
-    /// `moving` is what the drain moves at once. The traffic of a sender that does not answer is taken to stay.
+    /// `moving` is what the drain moves at once. The nodes that do not say what they send are noted in `room`.
     pub fn ask(
         daemon: &dyn Daemon,
         map: &FleetMap,
         own: (u16, &[IpNet]),
         drain: &Drain,
         moving: &[Demand],
+        room: &mut Check,
     ) -> Result<Self, Error> {
         let nodes = |is_meant: fn(&super::Node) -> bool| {
             BTreeSet::from_iter(map.nodes.iter().filter(|it| is_meant(it)).map(|it| it.id))
@@ -70,17 +72,12 @@ impl Later {
         pairs.sort_by(|a, b| b.1.total_cmp(&a.1));
         let pairs: Vec<_> = pairs.into_iter().map(|it| it.0).take(MOST_ASKED).collect();
 
-        let servers = Vec::from_iter(BTreeSet::from_iter(pairs.iter().map(|it| it.1)));
-        let replies = control::for_each(daemon, &servers, |&node| (node, replies(daemon, node)));
-        let replies = BTreeMap::from_iter(replies);
-        let ask =
-            |&(far, node): &_| control::ask_node::<Vec<Heir>>(daemon, Some(far), Errand::Heirs { node });
-        let (mut later, mut successions) = (Self::default(), Vec::new());
-        for (&(far, node), heirs) in pairs.iter().zip(control::for_each(daemon, &pairs, ask)) {
-            let mut servers = BTreeMap::new();
-            for Heir { prefix, node: next, mbit: there, others, .. } in heirs.unwrap_or_default() {
-                servers.insert(prefix, node);
-                let mbit = [there, replies[&node].get(&(prefix, far)).copied().unwrap_or(0.0)];
+        let replies = replies(daemon, map, pairs.iter().map(|it| it.1), room);
+        let questions = pairs.iter().map(|&(far, node)| ((far, node), (far, Errand::Heirs { node })));
+        let (mut later, mut successions) = (Self::default(), Successions::new());
+        for ((far, node), heirs) in room.ask_each::<_, Vec<Heir>>(daemon, map, questions, WHERE_TO) {
+            for Heir { prefix, node: next, mbit: there, others, .. } in heirs {
+                let mbit = [there, replies.get(&(node, prefix, far)).copied().unwrap_or(0.0)];
                 if next == node || mbit == [0.0; 2] {
                     continue;
                 }
@@ -91,12 +88,13 @@ impl Later {
                 if let Some(heir) = heir.filter(|&heir| is_drained || choice.would_change(far, node, heir)) {
                     later.demands.extend(passing(far, [node, heir], mbit));
                     later.changes_exit |= !is_drained && is_default(prefix);
-                    servers.extend((!is_drained).then_some((prefix, heir)));
+                    if !is_drained {
+                        successions.entry([node, heir]).or_default().insert(prefix);
+                    }
                 }
             }
-            successions.push(Succession { from: far, gateway: node, receiver: node, servers });
         }
-        Ok(Self { refusals: refusals::by_heirs(daemon, map, &successions), ..later })
+        Ok(Self { refusals: refusals::check(daemon, map, &successions), ..later })
     }
 
     pub fn is_empty(&self) -> bool {

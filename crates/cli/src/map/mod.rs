@@ -10,6 +10,7 @@ pub mod questions;
 mod refusals;
 mod rehearsals;
 pub mod shared;
+mod structure;
 pub mod survey;
 mod table;
 pub mod turn;

@@ -7,6 +7,8 @@ use neap_api::control::errand::{Errand, Measured, Suspect};
 use neap_api::control::{self, Daemon, Error, Request};
 use neap_api::map::{FleetMap, Tunnel};
 
+use crate::check::Check;
+
 /// A census ends within 10 s, and may have to wait for two others.
 const CENSUS_TIMEOUT: Duration = Duration::from_secs(35);
 /// So many of the heaviest senders stand for all at another node, whose answer must be short.
@@ -25,17 +27,16 @@ pub fn census(daemon: &dyn Daemon, flows: bool) -> Result<FleetMap, Error> {
     control::ask(daemon, &Request::Map { local: false, flows }, CENSUS_TIMEOUT)
 }
 
-/// What each of these nodes suspects of being dark. One that does not say is taken to suspect nothing.
-pub(super) fn suspects(daemon: &dyn Daemon, nodes: impl Iterator<Item = u16>) -> BTreeSet<(u16, Suspect)> {
-    let ask = |&node: &u16| {
-        let suspects: Vec<Suspect> =
-            control::ask_node(daemon, Some(node), Errand::Suspects).unwrap_or_default();
-        suspects.into_iter().map(move |it| (node, it))
-    };
-    control::for_each(daemon, &Vec::from_iter(BTreeSet::from_iter(nodes)), ask)
-        .into_iter()
-        .flatten()
-        .collect()
+/// What each of these nodes suspects of being dark.
+pub(super) fn suspects(
+    daemon: &dyn Daemon,
+    map: &FleetMap,
+    nodes: impl Iterator<Item = u16>,
+    check: &mut Check,
+) -> BTreeSet<(u16, Suspect)> {
+    let answers =
+        check.ask::<Vec<Suspect>>(daemon, map, nodes, &Errand::Suspects, "which paths are dark for them");
+    answers.into_iter().flat_map(|(node, all)| all.into_iter().map(move |it| (node, it))).collect()
 }
 
 /// Has each tunnel measured up to its rate. A node does one at a time.

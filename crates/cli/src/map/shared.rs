@@ -1,30 +1,29 @@
 //! The traffic that a drained node hands over with its anycast addresses and the networks that it shares.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ipnet::IpNet;
 use neap_api::control::errand::{Errand, Heir, Replies};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route, Status};
-use neap_api::map::FleetMap;
+use neap_api::map::{FleetMap, NodeState};
 use neap_packet::is_default;
 
 use super::fit::{Demand, Distances, Drain, NOISE_MS};
 use super::questions::{MOST_LISTED, census};
-use super::refusals::{self, Succession};
+use super::refusals::{self, Successions};
+use crate::check::Check;
 use crate::columns::mbit;
 
 /// So many of the nodes with the most traffic to and from the drained one are asked.
 pub(super) const MOST_ASKED: usize = 256;
+const ORPHANED: &str = "has no other node that serves it and is undrained";
 
 #[derive(Default)]
 pub(super) struct Handover {
     pub demands: Vec<Demand>,
-    /// The traffic with nodes that did not say whether it would go to another.
-    pub unknown_mbit: f64,
-    /// In words, the traffic that no other node would take.
-    pub stranded: Vec<String>,
-    /// In words, the traffic of which it is not known whether its next node would take it.
-    pub possible_refusals: Vec<String>,
+    /// The traffic that no other node would take is a hazard. That which could not be counted is a doubt.
+    pub check: Check,
 }
 
 /// The prefixes of this node that others have too, and those others.
@@ -33,10 +32,10 @@ pub struct Shared {
     me: u16,
     prefixes: BTreeSet<IpNet>,
     nodes: BTreeSet<u16>,
+    /// Those of the others that are reachable, each with what it would serve.
+    standbys: BTreeMap<u16, BTreeSet<IpNet>>,
     /// An exit keeps no note of the default routes that it does not accept, so only its clients know of lost fellows.
     is_exit: bool,
-    /// The node was drained before this command, so no check has seen the traffic that has left it.
-    was_drained: bool,
 }
 
 impl Shared {
@@ -49,41 +48,52 @@ impl Shared {
             me: own.id,
             prefixes: heirs.iter().filter(|it| !it.lost.is_empty()).map(|it| it.prefix).collect(),
             nodes: BTreeSet::new(),
-            was_drained: own.drained,
+            standbys: BTreeMap::new(),
             is_exit: own.prefixes.iter().copied().any(is_default),
         };
         let own = BTreeSet::from_iter(&own.prefixes);
-        for Route { id, prefixes, refused, suspended, .. } in routes {
-            for prefix in [prefixes, refused, suspended].into_iter().flatten().filter(|it| own.contains(it)) {
+        for Route { id, prefixes, refused, suspended, next_hops, .. } in routes {
+            let offered =
+                BTreeSet::from_iter(prefixes.into_iter().chain(refused).filter(|it| own.contains(it)));
+            for &prefix in offered.iter().chain(suspended.iter().filter(|it| own.contains(it))) {
                 shared.prefixes.insert(prefix);
                 shared.nodes.insert(id);
             }
+            shared.standbys.extend((!next_hops.is_empty() && !offered.is_empty()).then_some((id, offered)));
         }
         Ok(shared)
     }
 
-    /// Gives in words the traffic that has no node but this one, as its standby has failed or refuses it.
+    /// Finds the prefixes that would have no node left, or only one that accepts less, whether they have traffic or not.
+    pub(super) fn check(&self, daemon: &dyn Daemon, map: &FleetMap) -> Check {
+        let drained = BTreeSet::from_iter(map.nodes.iter().filter(|it| it.drained).map(|it| it.id));
+        let heirs = self.standbys.iter().filter(|it| !drained.contains(it.0));
+        let successions =
+            Successions::from_iter(heirs.map(|(&heir, served)| ([self.me, heir], served.clone())));
+        let served = BTreeSet::from_iter(successions.values().flatten().copied());
+        let mut check = refusals::check(daemon, map, &successions);
+        let orphans = self.prefixes.difference(&served).take(MOST_LISTED);
+        check.hazards.extend(orphans.map(|it| format!("{it} {ORPHANED}")));
+        check
+    }
+
+    /// Gives in words the traffic that has no node but this one after all, as its standby has failed meanwhile.
     pub fn stranded(&self, daemon: &dyn Daemon) -> Result<Vec<String>, Error> {
         if self.is_empty() {
             return Ok(Vec::new());
         }
-        let map = census(daemon, true)?;
-        let moved = map
-            .flows
-            .iter()
-            .filter(|it| self.was_drained && it.from_id != self.me && self.nodes.contains(&it.to_id));
-        let succession = |(from, receiver)| {
-            let servers = self.prefixes.iter().map(|&prefix| (prefix, receiver)).collect();
-            Succession { from, gateway: self.me, receiver, servers }
-        };
-        let moved = Vec::from_iter(
-            BTreeSet::from_iter(moved.map(|it| (it.from_id, it.to_id))).into_iter().map(succession),
-        );
-        let mut stranded =
-            [handover(daemon, &map, self).stranded, refusals::by_heirs(daemon, &map, &moved).certain]
-                .concat();
-        stranded.dedup();
-        Ok(stranded)
+        let (map, own) = (census(daemon, true)?, control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?);
+        let present = Self::ask(daemon, &own)?.check(daemon, &map).hazards;
+        Ok([handover(daemon, &map, self).check.hazards, present].concat())
+    }
+
+    /// The shared networks whose machines have sent through this node within that time, as their router still leads here.
+    pub fn entering(&self, daemon: &dyn Daemon, within: Duration) -> Result<BTreeSet<IpNet>, Error> {
+        if self.prefixes.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let errand = Errand::Entering { since_ms: within.as_millis() as u32 };
+        Ok(&control::ask_node::<BTreeSet<IpNet>>(daemon, None, errand)? & &self.prefixes)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -121,11 +131,22 @@ impl<'a> Choice<'a> {
     }
 }
 
-/// What the node sends from each of its prefixes to each other node. A node that does not say sends nothing.
-pub(super) fn replies(daemon: &dyn Daemon, node: u16) -> BTreeMap<(IpNet, u16), f64> {
-    let replies: Vec<Replies> = control::ask_node(daemon, Some(node), Errand::Replies).unwrap_or_default();
-    replies.iter().map(|it| ((it.prefix, it.to), it.mbit)).collect()
+/// What each of the nodes sends from each of its prefixes to each other node, by those three.
+pub(super) fn replies(
+    daemon: &dyn Daemon,
+    map: &FleetMap,
+    nodes: impl IntoIterator<Item = u16>,
+    check: &mut Check,
+) -> BTreeMap<(u16, IpNet, u16), f64> {
+    let answers = check.ask::<Vec<Replies>>(daemon, map, nodes, &Errand::Replies, "what they send");
+    answers
+        .iter()
+        .flat_map(|(&node, all)| all.iter().map(move |it| ((node, it.prefix, it.to), it.mbit)))
+        .collect()
 }
+
+/// The words of a doubt about a sender that does not name its heirs.
+pub(super) const WHERE_TO: &str = "which node their traffic would go to";
 
 /// Both directions of a sender's traffic with one node, which another is to take over.
 pub(super) fn passing(
@@ -154,52 +175,46 @@ pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> 
     for it in map.flows.iter().filter(|it| it.from_id != me && drained.contains(&it.to_id)) {
         partners.entry(it.from_id).or_default();
     }
-    let mut partners = Vec::from_iter(partners);
+    let live = map.nodes.iter().filter(|it| it.state != NodeState::Unreachable);
+    let mut partners = Vec::from_iter(live.filter_map(|it| Some((it.id, *partners.get(&it.id)?))));
     partners.sort_by(|a, b| b.1.total_cmp(&a.1));
-    let (replies, mut choice) = (replies(daemon, me), Choice::new(map, &Drain::Node(me)));
-    let ask =
-        |&(far, _): &_| control::ask_node::<Vec<Heir>>(daemon, Some(far), Errand::Heirs { node: me }).ok();
-    let mut answers = control::for_each(daemon, &partners[..partners.len().min(MOST_ASKED)], ask).into_iter();
+    let (mut demands, mut check) = (Vec::new(), Check::default());
+    let unasked = partners.split_off(partners.len().min(MOST_ASKED));
+    check.doubts.extend(
+        unasked
+            .iter()
+            .map(|it| it.1)
+            .reduce(|a, b| a + b)
+            .map(|sum| format!("{} with {} further nodes is not counted", mbit(Some(sum)), unasked.len())),
+    );
+    let (replies, mut choice) = (replies(daemon, map, [me], &mut check), Choice::new(map, &Drain::Node(me)));
+    let asked = partners.iter().map(|it| it.0);
+    let answers = check.ask::<Vec<Heir>>(daemon, map, asked, &Errand::Heirs { node: me }, WHERE_TO);
     // An exit that has been forgotten here is retired, though its clients may still remember it.
     let known: BTreeSet<u16> = control::ask_node(daemon, None, Errand::Known).unwrap_or_default();
     let is_remembered = |nodes: &[u16]| nodes.iter().any(|it| known.contains(it));
-    let (mut handover, mut senders) = (Handover::default(), Vec::new());
-    for (far, total) in partners {
-        let Some(heirs) = answers.next().flatten() else {
-            handover.unknown_mbit += total;
-            continue;
-        };
+    for (far, heirs) in answers {
         let mut by_heir = BTreeMap::<_, [f64; 2]>::new();
-        let mut servers = BTreeMap::from_iter(heirs.iter().map(|it| (it.prefix, me)));
         for Heir { prefix, node, mbit: there, others, lost } in heirs {
-            let back = replies.get(&(prefix, far)).copied().unwrap_or(0.0);
+            let back = replies.get(&(me, prefix, far)).copied().unwrap_or(0.0);
             if there + back <= 0.0 {
                 continue;
             }
             if node != me {
                 let heir = choice.nearest(far, std::iter::once(node).chain(others)).unwrap_or(node);
-                servers.insert(prefix, heir);
                 let sums = by_heir.entry(heir).or_default();
                 *sums = [sums[0] + there, sums[1] + back];
             } else if (shared.prefixes.contains(&prefix) || is_default(prefix) && is_remembered(&lost))
-                && handover.stranded.len() < MOST_LISTED
+                && check.hazards.len() < MOST_LISTED
             {
-                handover.stranded.push(format!(
-                    "{} between {} and {prefix} has no other node that serves it and is undrained",
+                check.hazards.push(format!(
+                    "{} between {} and {prefix} {ORPHANED}",
                     mbit(Some(there + back)),
                     map.name(far)
                 ));
             }
         }
-        senders.extend((!by_heir.is_empty()).then_some(Succession {
-            from: far,
-            gateway: me,
-            receiver: me,
-            servers,
-        }));
-        handover.demands.extend(by_heir.into_iter().flat_map(|(heir, mbit)| passing(far, [me, heir], mbit)));
+        demands.extend(by_heir.into_iter().flat_map(|(heir, mbit)| passing(far, [me, heir], mbit)));
     }
-    let refusals = refusals::by_heirs(daemon, map, &senders);
-    handover.stranded.extend(refusals.certain);
-    Handover { possible_refusals: refusals.possible, ..handover }
+    Handover { demands, check }
 }

@@ -12,7 +12,9 @@ use super::later::Later;
 use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key, measure, suspects};
 use super::rehearsals::Rehearsals;
 use super::shared::{Handover, Shared, handover};
+use super::structure;
 use super::watch::Watch;
+use crate::check::{Check, Verdict};
 use crate::columns::mbit;
 
 /// Each round measures the paths that the one before has left as the best hope.
@@ -33,17 +35,14 @@ const LATER: &str = "That includes traffic which would go over to another node o
                      nearest, or as its present one is drained and will stop.";
 
 #[derive(Default)]
-pub struct Verdict {
+pub struct Forecast {
     pub moved_mbit: f64,
-    /// The node's own traffic of which it is not known whether it would move.
-    pub unknown_mbit: f64,
-    /// Why the traffic would not fit, in words.
-    pub obstacles: Vec<String>,
-    /// The tunnels whose capacity may be a shaper's bucket, in words. It is `None` unless this was a check and some tunnel
-    /// would get more traffic.
-    pub doubts: Option<Vec<String>>,
-    /// The traffic that another gateway may refuse, in words.
-    pub possible_refusals: Vec<String>,
+    /// What stands against the drain.
+    pub check: Check,
+    /// The doubts about room. A drain settles them by watching its traffic.
+    pub unproven: Vec<String>,
+    /// The tunnels that would get more traffic have been tried with as much.
+    pub is_rehearsed: bool,
     /// What to look out for once it is drained, if any traffic is to move or may have moved already.
     pub watch: Option<Watch>,
     /// The prefixes that the node gives up, whose traffic must not come back.
@@ -117,27 +116,60 @@ fn await_relaying(daemon: &dyn Daemon) -> Result<(), Error> {
     Ok(())
 }
 
-/// Finds out whether the traffic of this node, or of the tunnels of any `peers`, fits elsewhere. What is drained already is only
-/// to be watched, unless this is a mere check. A check also has the new loads rehearsed.
-pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Verdict, Error> {
-    await_relaying(daemon)?;
-    let status @ Status { id: me, drained, .. } = control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?;
-    let shared = if peers.is_empty() { Shared::ask(daemon, &status)? } else { Shared::default() };
-    if peers.is_empty() && drained && !is_check {
-        let watch = Watch::new(census(daemon, false)?, Drain::Node(me), &[], true);
-        return Ok(Verdict { watch: Some(watch), shared, ..Verdict::default() });
+/// The node `me`, or the tunnels of any `peers`.
+fn subject(daemon: &dyn Daemon, map: &FleetMap, me: u16, peers: &[String]) -> Result<Drain, Error> {
+    let mut tunnels = BTreeSet::new();
+    for peer in peers {
+        tunnels.extend(tunnels_called(daemon, map, me, peer)?);
     }
-    if peers.is_empty() && shared.is_empty() && relayed(daemon)?.listed.is_empty() {
-        return Ok(Verdict::default());
+    Ok(if peers.is_empty() { Drain::Node(me) } else { Drain::Tunnels(tunnels) })
+}
+
+/// Checks a drain of this node, or of the tunnels of any `peers`. The fleet's structure decides whether all traffic has
+/// another way, and the present traffic only whether it fits there.
+pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Forecast, Error> {
+    await_relaying(daemon)?;
+    let status: Status = control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?;
+    let shared = if peers.is_empty() { Shared::ask(daemon, &status)? } else { Shared::default() };
+    let map = census(daemon, true)?;
+    let drain = subject(daemon, &map, status.id, peers)?;
+    let mut check = structure::check(&map, status.id, &drain);
+    check.merge(shared.check(daemon, &map));
+    let mut forecast = if check.verdict() == Verdict::Unsafe {
+        Forecast::default()
+    } else if peers.is_empty() && status.drained && !is_check {
+        Forecast { watch: Some(Watch::new(map, drain, &[], true)), ..Forecast::default() }
+    } else if peers.is_empty() && shared.is_empty() && relayed(daemon)?.listed.is_empty() {
+        Forecast::default()
+    } else {
+        room(daemon, map, (&status, &shared), peers, is_check)?
+    };
+    forecast.check.merge(check);
+    Ok(Forecast { shared, ..forecast })
+}
+
+/// Finds out whether the traffic fits elsewhere, beginning with the `first` census. A tunnel that is drained already is
+/// only to be watched, unless this is a mere check. A check also has the new loads rehearsed.
+fn room(
+    daemon: &dyn Daemon,
+    first: FleetMap,
+    (status, shared): (&Status, &Shared),
+    peers: &[String],
+    is_check: bool,
+) -> Result<Forecast, Error> {
+    let me = status.id;
+    let Handover { demands: handed, check: mut room } = handover(daemon, &first, shared);
+    if room.verdict() == Verdict::Unsafe {
+        return Ok(Forecast { check: room, ..Forecast::default() });
     }
     // The capacity that each tunnel has been asked to show. It is 0 for one that was only measured again.
     let mut asked = BTreeMap::<Key, f64>::new();
     // The capacity that has just been found, where that is exact.
     let mut found = BTreeMap::<Key, f64>::new();
-    let (mut last_load, mut handed_over, mut may_remeasure) = (0.0, None, MOST_REMEASURED);
+    let (mut first, mut last_load, mut may_remeasure) = (Some(first), 0.0, MOST_REMEASURED);
     let (mut later, mut suspected, mut rehearsals) = (None, None, Rehearsals::default());
     for round in 1.. {
-        let mut map = census(daemon, true)?;
+        let mut map = first.take().map_or_else(|| census(daemon, true), Ok)?;
         for it in map.tunnels.iter_mut().filter(|it| it.uplink.is_none()) {
             if let Some(&mbit) = found.get(&key(it)).filter(|&&mbit| Some(mbit) < it.capacity_mbit) {
                 (it.capacity_mbit, it.measured) = (Some(mbit), true);
@@ -148,23 +180,13 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
             (it.capacity_mbit, it.measured) = (mbit, true);
             asked.insert(key(it), f64::INFINITY);
         }
-        let Handover { demands: handed, unknown_mbit, stranded, possible_refusals } =
-            handed_over.get_or_insert_with(|| handover(daemon, &map, &shared));
-        if !stranded.is_empty() {
-            return Ok(Verdict { obstacles: stranded.clone(), ..Verdict::default() });
-        }
-        let mut has_begun = false;
-        let (drain, demands) = match peers {
-            [] => (Drain::Node(me), [spread(&map, me, &relayed(daemon)?), handed.clone()].concat()),
-            peers => {
-                let mut tunnels = BTreeSet::new();
-                for peer in peers {
-                    tunnels.extend(tunnels_called(daemon, &map, me, peer)?);
-                }
+        let (drain, mut has_begun) = (subject(daemon, &map, me, peers)?, false);
+        let demands = match &drain {
+            Drain::Node(_) => [spread(&map, me, &relayed(daemon)?), handed.clone()].concat(),
+            Drain::Tunnels(tunnels) => {
                 let moves = is_check || tunnels.iter().any(|&it| !map.tunnels[it].drained);
                 has_begun = tunnels.iter().any(|&it| map.tunnels[it].drained);
-                let demands = if moves { crossing(daemon, &map, me, &tunnels) } else { Vec::new() };
-                (Drain::Tunnels(tunnels), demands)
+                if moves { crossing(daemon, &map, me, tunnels) } else { Vec::new() }
             }
         };
         let is_settled = |it: &Tunnel| {
@@ -174,10 +196,12 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
         let later = match &mut later {
             Some(later) => later,
             none if demands.is_empty() && shared.is_empty() => none.insert(Later::default()),
-            none => none.insert(Later::ask(daemon, &map, (me, &status.prefixes), &drain, &demands)?),
+            none => {
+                none.insert(Later::ask(daemon, &map, (me, &status.prefixes), &drain, &demands, &mut room)?)
+            }
         };
         let sources = demands.iter().map(|it| it.becomes[0]);
-        map.suspects.clone_from(suspected.get_or_insert_with(|| suspects(daemon, sources)));
+        map.suspects = suspected.get_or_insert_with(|| suspects(daemon, &map, sources, &mut room)).clone();
         let fit = later.fit(&map, &drain, &demands, is_settled);
         let short = fit.shortages.iter().map(|it| (&map.tunnels[it.tunnel], it.needed_mbit * MARGIN));
         let wanted: Vec<_> = short.filter(|it| !is_settled(it.0)).collect();
@@ -201,22 +225,22 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
             if is_rehearsed && round < MOST_ROUNDS && rehearsals.run(daemon, &map, &fit.takers) {
                 continue;
             }
-            let doubts = is_rehearsed.then(|| rehearsals.doubts(&map, &fit.takers));
-            let mut obstacles = obstacles(&map, &Fit { shortages, ..fit });
-            obstacles.extend((!obstacles.is_empty() && !later.is_empty()).then(|| LATER.into()));
-            obstacles.extend(later.refusals.certain.clone());
-            return Ok(Verdict {
+            if is_rehearsed {
+                room.doubts.extend(rehearsals.doubts(&map, &fit.takers));
+            }
+            let mut hazards = obstacles(&map, &Fit { shortages, ..fit });
+            hazards.extend((!hazards.is_empty() && !later.is_empty()).then(|| LATER.into()));
+            let mut check = Check { hazards, doubts: Vec::new() };
+            check.merge(later.refusals.clone());
+            return Ok(Forecast {
                 moved_mbit: demands.iter().fold(0.0, |sum, it| sum + it.mbit),
-                unknown_mbit: *unknown_mbit,
-                obstacles,
-                doubts,
-                possible_refusals: [&possible_refusals[..], &later.refusals.possible].concat(),
+                check,
+                unproven: room.doubts,
+                is_rehearsed,
                 watch: (has_begun || !demands.is_empty()).then(|| {
-                    Watch::new(map, drain, &demands, has_begun)
-                        .awaiting_clients(later.changes_exit)
-                        .trusting_heirs(possible_refusals.is_empty() && later.refusals.possible.is_empty())
+                    Watch::new(map, drain, &demands, has_begun).awaiting_clients(later.changes_exit)
                 }),
-                shared,
+                shared: Shared::default(),
             });
         }
         asked.extend(wanted.iter().map(|&(it, mbit)| (key(it), mbit)));

@@ -12,8 +12,9 @@ use neap_api::map::{FleetMap, NodeState, Tunnel};
 use super::displaced::{Displacement, without_losses};
 use super::fit::{Demand, Drain, TAKEN, would_return};
 use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key};
-use super::refusals::{self, Succession};
+use super::refusals::{self, Successions};
 use super::shared::MOST_ASKED;
+use crate::check::{Check, Verdict};
 use crate::columns::mbit;
 
 /// A tunnel that has taken traffic is harmed if it then loses this much more.
@@ -39,8 +40,6 @@ pub struct Watch {
     moving: BTreeSet<[u16; 2]>,
     /// The drain was in force already, wholly or in part, so `before` may show its harm as well.
     has_begun: bool,
-    /// The other gateways are known to refuse nothing new, so loss that appears at one may be the loss that has left another.
-    trusts_heirs: bool,
     /// Some of the traffic moves only this long after the drain.
     pub moves_until: Duration,
 }
@@ -67,18 +66,6 @@ struct Moved<'a> {
     losses: &'a Losses,
 }
 
-impl Moved<'_> {
-    /// Whether its far end has refused some of the latest block.
-    fn is_refused(&self) -> bool {
-        self.losses.all.latest.first() > self.losses.on_the_way.latest.first()
-    }
-
-    /// The other nodes that its sender may have sent it to.
-    fn gateways(&self) -> impl Iterator<Item = u16> {
-        self.former.iter().map(|it| it[1]).filter(|&node| node != self.ends[1])
-    }
-}
-
 /// Each node's prefixes.
 struct Prefixes(BTreeMap<u16, BTreeSet<IpNet>>);
 
@@ -98,13 +85,11 @@ impl Prefixes {
         a == b || self.0.get(&a).zip(self.0.get(&b)).is_some_and(|(a, b)| !a.is_disjoint(b))
     }
 
-    /// The sender's traffic that has gone over from the `gateway` to the receiver.
-    fn succession(&self, [from, receiver]: [u16; 2], gateway: u16) -> Succession {
-        let of = |node| self.0.get(&node).into_iter().flatten().copied();
-        let shared = BTreeSet::from_iter(of(gateway));
-        // What only the receiver announces has not moved, though it may lie inside a prefix that has.
-        let server = |prefix| (prefix, if shared.contains(&prefix) { receiver } else { gateway });
-        Succession { from, gateway, receiver, servers: of(receiver).map(server).collect() }
+    /// What each gateway may have left to another node, for the traffic that has moved.
+    fn successions(&self, moved: &[Moved<'_>]) -> Successions {
+        let pairs = moved.iter().flat_map(|it| it.former.iter().map(|former| [former[1], it.ends[1]]));
+        let common = |ends @ [a, b]: [u16; 2]| Some((ends, self.0.get(&a)? & self.0.get(&b)?));
+        BTreeSet::from_iter(pairs.filter(|[a, b]| a != b)).into_iter().filter_map(common).collect()
     }
 }
 
@@ -115,13 +100,8 @@ impl Watch {
             drain,
             moving: demands.iter().flat_map(|it| [[it.from, it.to], it.becomes]).collect(),
             has_begun,
-            trusts_heirs: false,
             moves_until: Duration::ZERO,
         }
-    }
-
-    pub(super) fn trusting_heirs(self, trusts_heirs: bool) -> Self {
-        Self { trusts_heirs, ..self }
     }
 
     pub(super) fn awaiting_clients(self, changes_exit: bool) -> Self {
@@ -181,9 +161,9 @@ impl Watch {
         Ok(takers.values().filter(|it| it.losses.len() >= LOOKS / 2).take(MOST_LISTED).map(words).collect())
     }
 
-    /// Gives in words the moved traffic that its far end goes on missing since the drain `began`. A tunnel shows nothing
-    /// of what a node refuses, for its tenants or its source. A sender that does not say is taken to lose nothing.
-    pub fn undelivered(&self, daemon: &dyn Daemon, began: Instant) -> Result<Vec<String>, Error> {
+    /// Finds the moved traffic that goes on being lost on its way since the drain `began`. What a far end refuses does
+    /// not count: it would refuse that by any path, and another gateway has been found to refuse no more.
+    pub fn undelivered(&self, daemon: &dyn Daemon, began: Instant) -> Result<Check, Error> {
         let (prefixes, sound) = (Prefixes::ask(daemon)?, without_losses(&self.before));
         let mut displacement =
             self.is_repeated().then(|| Displacement::new(&self.before, &sound, &self.drain));
@@ -200,52 +180,49 @@ impl Watch {
                 former.map(|it| [from, it.id]).collect()
             }
         };
-        let (mut senders, mut answers, mut is_cleared) = (self.senders(), BTreeMap::new(), BTreeMap::new());
+        let (mut senders, mut answers) = (self.senders(), BTreeMap::<_, Vec<Losses>>::new());
+        let mut has_compared = !self.is_repeated();
         loop {
-            let ask = |&from: &u16| {
-                let errand = Errand::Losses { since_ms: (daemon.now() - began).as_millis() as u32 };
-                (from, control::ask_node::<Vec<Losses>>(daemon, Some(from), errand).unwrap_or_default())
-            };
-            answers.extend(control::for_each(daemon, &senders, ask));
-            let all =
-                senders.iter().flat_map(|&from| answers[&from].iter().map(move |it| ([from, it.to], it)));
+            let (mut check, mut awaited) = (Check::default(), BTreeSet::new());
+            let errand = Errand::Losses { since_ms: (daemon.now() - began).as_millis() as u32 };
+            answers.extend(check.ask(
+                daemon,
+                &self.before,
+                senders.clone(),
+                &errand,
+                "how their traffic fares",
+            ));
+            let all = answers.iter().filter(|it| senders.contains(it.0));
+            let all = all.flat_map(|(&from, all)| all.iter().map(move |it| ([from, it.to], it)));
             let all = all.map(|(ends, losses)| Moved { ends, former: former_ends(ends), losses });
             let moved = Vec::from_iter(all.filter(|it| !it.former.is_empty()));
-
-            let unasked = moved.iter().filter(|it| it.is_refused() && !is_cleared.contains_key(&it.ends));
-            let changes =
-                BTreeSet::from_iter(unasked.flat_map(|it| it.gateways().map(|node| (it.ends, node))));
-            let successions =
-                Vec::from_iter(changes.iter().map(|&(ends, node)| prefixes.succession(ends, node)));
-            let refusals = refusals::by_heirs(daemon, &self.before, &successions);
-            // A repeated drain has no counts that could excuse the senders which a sample leaves out.
-            let trusts_sample = self.is_repeated() && refusals.possible.is_empty();
-            is_cleared.extend(
-                changes.iter().map(|(ends, _)| (*ends, trusts_sample || !refusals.ends.contains(ends))),
-            );
-
-            let (mut harm, mut awaited) = (refusals.certain, BTreeSet::new());
-            // Only the counts show whether that is new.
-            harm.retain(|_| self.is_repeated());
+            // No check has seen the traffic that had moved before this command.
+            if !std::mem::replace(&mut has_compared, true) {
+                check.merge(refusals::check(daemon, &self.before, &prefixes.successions(&moved)));
+            }
+            let is_late = daemon.now() - began >= REPORTED_WITHIN;
             for it in &moved {
-                let (latest, allowed) = self.blamed(&answers, it, is_cleared.get(&it.ends).copied());
+                let (latest, allowed) = (&it.losses.on_the_way.latest, self.allowed_loss(&answers, it));
+                let [from, to] = it.ends.map(|node| self.before.name(node));
                 let least = latest.iter().copied().fold(1.0, f64::min);
                 if latest.len() >= Losses::REPORTS && least > allowed {
-                    let [from, to] = it.ends.map(|node| self.before.name(node));
-                    let percent = (least * 100.0).ceil();
-                    harm.push(format!(
-                        "{percent}% of the packets from {from} to {to} are no longer delivered"
-                    ));
+                    let packets = format!("{}% of the packets from {from} to {to}", (least * 100.0).ceil());
+                    match self.is_repeated() {
+                        true => check.doubts.push(format!("{packets} are lost, perhaps by any way")),
+                        false => check.hazards.push(format!("{packets} are no longer delivered")),
+                    }
+                } else if it.losses.is_awaited && latest.first().is_none_or(|&lost| lost > allowed) {
+                    awaited.insert(it.ends[0]);
+                    let is_silent = is_late && latest.is_empty();
+                    check
+                        .doubts
+                        .extend(is_silent.then(|| format!("{to} has not said what arrives from {from}")));
                 }
-                let is_doubtful = latest.first().is_none_or(|&lost| lost > allowed);
-                // A sender soon forgets a flow that it knows a relay to refuse.
-                let is_sending = it.losses.is_awaited || self.is_repeated() && it.losses.all.lost_before > 0;
-                awaited.extend((is_doubtful && is_sending).then_some(it.ends[0]));
             }
-            harm.truncate(MOST_LISTED);
             senders.retain(|it| awaited.contains(it));
-            if !harm.is_empty() || senders.is_empty() || daemon.now() - began >= REPORTED_WITHIN {
-                return Ok(harm);
+            if check.verdict() != Verdict::Safe || senders.is_empty() || is_late {
+                [&mut check.hazards, &mut check.doubts].into_iter().for_each(|it| it.truncate(MOST_LISTED));
+                return Ok(check);
             }
             daemon.sleep(LOOK_EVERY);
         }
@@ -269,41 +246,25 @@ impl Watch {
         self.former_ends(prefixes, ends).next().is_some()
     }
 
-    /// The latest lost shares that the drain may be to blame for, and the greatest that is no harm. `answers` has all
-    /// senders'. A new gateway that refuses some of the traffic `is_cleared` if the former one would refuse that too.
-    fn blamed<'a>(
-        &self,
-        answers: &BTreeMap<u16, Vec<Losses>>,
-        &Moved { ends, ref former, losses }: &Moved<'a>,
-        is_cleared: Option<bool>,
-    ) -> (&'a [f64], f64) {
+    /// The greatest lost share that is no harm. `answers` has all senders'.
+    fn allowed_loss(&self, answers: &BTreeMap<u16, Vec<Losses>>, moved: &Moved<'_>) -> f64 {
+        let &Moved { ends, ref former, losses } = moved;
         if self.is_repeated() {
-            let shares = if is_cleared == Some(false) { &losses.all } else { &losses.on_the_way };
-            return (&shares.latest, HARM);
+            return HARM;
         }
-        // A far end refuses the same by any path.
-        let refuses_the_same =
-            former.iter().all(|&it| it == ends || it[0] == ends[0] && is_cleared == Some(true));
-        let counted: fn(&Losses) -> &LostShares =
-            if refuses_the_same { |it| &it.on_the_way } else { |it| &it.all };
-        let shares = counted(losses);
         let others = former.iter().filter(|&&it| it != ends).flat_map(|&[from, to]| {
             answers.get(&from).into_iter().flatten().filter(move |it| it.to == to && it.class == losses.class)
         });
-        // Refusals do not come by chance, so any are too many where there were none.
-        if is_cleared == Some(false) && others.clone().chain([losses]).all(|it| it.all.before == 0.0) {
-            return (&shares.latest, 0.0);
-        }
         // The packets that were being lost are a greater share once the others have left, or have come from other ends.
         let no_longer_lost = |it: &LostShares| {
             (it.lost_before as f64 - it.latest.first().map_or(0.0, |share| share * it.packets as f64))
                 .max(0.0)
         };
-        let others = others.filter(|_| self.trusts_heirs).map(counted);
+        let (shares, others) = (&losses.on_the_way, others.map(|it| &it.on_the_way));
         let expected = shares.lost_before as f64 + others.map(no_longer_lost).sum::<f64>();
         // The count varies by chance from block to block.
         let before = shares.before.max((expected + 2.0 * expected.sqrt()) / shares.packets.max(1) as f64);
-        (&shares.latest, before + HARM)
+        before + HARM
     }
 
     /// Where the moved traffic may have entered and left that now runs between these two.

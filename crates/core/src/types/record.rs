@@ -41,6 +41,8 @@ pub struct Roles {
     pub lost: Option<PrefixDigest>,
     /// The node is drained or stopping, so a prefix that another node announces too should go there.
     pub drained: bool,
+    /// How many of its tunnels the node has drained. When that falls, senders go back to the gateways that they had left.
+    pub drained_tunnels: u8,
     /// It is stopping, and may be back in a moment. A node that has only just been drained does not say so.
     pub stopping: bool,
     /// A digest of the tenants that the node enforces, if it has any. Version 0.3.0 drops this too.

@@ -218,6 +218,7 @@ impl RecordPart {
     const ROLES: u8 = 1;
     const SITE: u8 = 2;
     const TENANTS: u8 = 8;
+    const DRAINED_TUNNELS: u8 = 12;
 
     /// Adds the record's next part.
     pub(crate) fn append(&mut self, part: Self) {
@@ -238,7 +239,9 @@ impl RecordPart {
         out.varint(self.total);
         out.varint(self.prefixes.len() as u64);
         self.prefixes.iter().for_each(|&prefix| put_prefix(out, prefix));
-        if let Some(Roles { addresses, suspended, lost, drained, stopping, tenants }) = self.roles {
+        if let Some(Roles { addresses, suspended, lost, drained, drained_tunnels, stopping, tenants }) =
+            self.roles
+        {
             out.item(Self::ROLES, |out| {
                 out.varint(u32::from(addresses) << 1 | u32::from(suspended));
                 let flags = u8::from(drained) | u8::from(stopping) << 1;
@@ -246,6 +249,9 @@ impl RecordPart {
                 out.extend(lost.into_iter().flat_map(|digest| digest.0));
             });
             tenants.into_iter().for_each(|digest| out.item(Self::TENANTS, |out| out.u64(digest)));
+            if drained_tunnels > 0 {
+                out.item(Self::DRAINED_TUNNELS, |out| out.push(drained_tunnels));
+            }
         }
         if let Some(site) = &self.site {
             out.item(Self::SITE, |out| {
@@ -284,7 +290,11 @@ impl RecordPart {
                 site = Some(text(&mut item)?);
             } else if let (Self::TENANTS, Some(roles)) = (kind, &mut roles) {
                 roles.tenants = Some(item.u64()?);
-            } else if kind != Self::TENANTS && unknown.len() + item.0.len() + 3 <= Self::MOST_UNKNOWN {
+            } else if let (Self::DRAINED_TUNNELS, Some(roles)) = (kind, &mut roles) {
+                roles.drained_tunnels = item.u8()?;
+            } else if ![Self::TENANTS, Self::DRAINED_TUNNELS].contains(&kind)
+                && unknown.len() + item.0.len() + 3 <= Self::MOST_UNKNOWN
+            {
                 unknown.item(kind, |out| out.extend_from_slice(item.0));
             }
         }

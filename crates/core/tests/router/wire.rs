@@ -525,6 +525,7 @@ fn the_longest_messages_fit_a_segment() {
             suspended: true,
             lost: Some(neap_core::PrefixDigest([0xff; 32])),
             drained: true,
+            drained_tunnels: u8::MAX,
             stopping: true,
             tenants: Some(u64::MAX),
         }),

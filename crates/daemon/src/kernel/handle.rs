@@ -101,6 +101,7 @@ impl Kernel {
         match request {
             HostRequest::Routes(changes) => self.intent.lock().routes.extend(changes),
             HostRequest::Shared(shared) => self.intent.lock().shared = Some(shared),
+            HostRequest::Withdrawn(it) => self.intent.lock().is_withdrawn = Some(it),
             HostRequest::Bypassed(addresses) => self.intent.lock().bypassed = Some(addresses),
             HostRequest::Reached(reached) => *self.reached.lock() = reached,
         }

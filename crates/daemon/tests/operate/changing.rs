@@ -104,7 +104,9 @@ fn a_drain_fails_while_traffic_has_no_other_way() {
 fn drains_outlast_a_crash_and_so_does_their_end() {
     let _together = together();
     let mut world = World::chain(3);
-    assert!(world.neap(2, "drain --wait 0").contains("will not outlast a restart: state_dir /dev/null"));
+    assert!(
+        world.neap(2, "drain --force --wait 0").contains("will not outlast a restart: state_dir /dev/null")
+    );
     world.keep_state(2);
     world.crash_and_start(2);
     let drains = |world: &World| {
@@ -112,7 +114,10 @@ fn drains_outlast_a_crash_and_so_does_their_end() {
         (world.status(2).unwrap().drained, peers.map(|peer| peer.interface).collect::<Vec<_>>())
     };
     assert_eq!(drains(&world), (false, vec![]));
-    assert!(!(world.neap(2, "drain --wait 0") + &world.neap(2, "drain --wait 0 node3")).contains("restart"));
+    assert!(
+        !(world.neap(2, "drain --force --wait 0") + &world.neap(2, "drain --force --wait 0 node3"))
+            .contains("restart")
+    );
     world.crash_and_start(2);
     assert_eq!(drains(&world), (true, vec!["to3".into()]));
     world.until("the others know", || world.neap(1, "routes").contains("as a last resort"));

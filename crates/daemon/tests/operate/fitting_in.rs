@@ -7,6 +7,7 @@ use nix::sys::ptrace;
 use nix::sys::signal::Signal;
 use nix::sys::wait::{WaitPidFlag, waitpid};
 
+use crate::world::Process;
 use crate::{NEAP, World, together};
 
 const LAN: &str = "ip link add lan type veth peer name far && ip link set lan up && ip link set far up";
@@ -115,20 +116,52 @@ fn many_hosts_share_routes_that_are_guarded_and_come_apart() {
     assert_eq!(ways(&world), ["default", "overlay", "default", "overlay"]);
 }
 
+/// Runs the manual's BIRD on node 1. The function says which of node 2's prefixes that has learned.
+fn bird(world: &World) -> (Process, impl Fn(&World) -> [bool; 3] + use<>) {
+    let manual = include_str!("../../../../docs/guide/subnets.md");
+    let config = manual.split("```bird").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
+    let [file, socket] = ["bird", "birdc"].map(|kind| world.path(1, kind));
+    std::fs::write(&file, format!("router id 10.9.0.1;\n{config}")).unwrap();
+    let bird = world.spawn(1, &format!("exec bird -f -c {file:?} -s {socket:?}"));
+    let learned = move |world: &World| {
+        let routes = world.attempt(1, &format!("birdc -s {socket:?} show route")).unwrap_or_default();
+        ["10.60.0.0/24", "10.9.0.2/32", "fd00:9::2/128"].map(|prefix| routes.contains(prefix))
+    };
+    (bird, learned)
+}
+
+#[test]
+#[ignore = "needs BIRD 2"]
+fn a_drained_gateway_offers_bird_no_routes_while_its_network_has_another_gateway() {
+    let _together = together();
+    let mut world = World::prepared(3, &[(1, 2), (2, 3)], |world| {
+        world.keep_state(1);
+        world.configure(1, "table = 78\nannounce = ['10.61.0.0/24']");
+        world.configure(2, "announce = ['10.60.0.0/24']");
+        world.configure(3, "announce = ['10.61.0.0/24']");
+    });
+    world.run(1, "ip rule add lookup 78 && ip -6 rule add lookup 78");
+    let (_bird, learned) = bird(&world);
+    world.until("BIRD has them all", || learned(&world) == [true; 3]);
+    world.neap(1, "drain");
+    world.until("BIRD offers none of them", || learned(&world) == [false; 3]);
+    world.ping(1, 2);
+    world.crash(1);
+    world.start(1);
+    world.converge();
+    world.ping(1, 2);
+    assert_eq!(learned(&world), [false; 3]);
+    world.neap(3, "drain --force --wait 0");
+    world.until("it is the last resort", || learned(&world) == [true; 3]);
+    assert!(!world.run(1, "ip route show table 78; ip -6 route show table 78").contains("proto kernel"));
+}
+
 #[test]
 #[ignore = "needs BIRD 2"]
 fn bird_learns_routes_as_the_manual_says() {
     let _together = together();
     let mut world = World::pair("table = 78", "announce = ['10.60.0.0/24']");
-    let manual = include_str!("../../../../docs/guide/subnets.md");
-    let config = manual.split("```bird").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
-    let [file, socket] = ["bird", "birdc"].map(|kind| world.path(1, kind));
-    std::fs::write(&file, format!("router id 10.9.0.1;\n{config}")).unwrap();
-    let _bird = world.spawn(1, &format!("exec bird -f -c {file:?} -s {socket:?}"));
-    let learned = |world: &World| {
-        let routes = world.attempt(1, &format!("birdc -s {socket:?} show route")).unwrap_or_default();
-        ["10.60.0.0/24", "10.9.0.2/32", "fd00:9::2/128"].map(|prefix| routes.contains(prefix))
-    };
+    let (_bird, learned) = bird(&world);
     world.until("BIRD has them all", || learned(&world) == [true; 3]);
     world.crash(1);
     world.until("BIRD offers none of them", || learned(&world) == [false; 3]);

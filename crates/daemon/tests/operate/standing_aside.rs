@@ -28,7 +28,7 @@ fn detoured_by(world: &World, node: usize) -> Vec<String> {
 fn a_node_without_transit_is_no_last_resort_and_keeps_its_own_traffic() {
     let _together = together();
     let world = with_no_transit_at_1(4, &SQUARE);
-    world.neap(3, "drain --wait 0");
+    world.neap(3, "drain --force --wait 0");
     world
         .until("the drained way is used", || world.neap(2, "why node4").contains("in use, as a last resort"));
     world.ping(2, 4);

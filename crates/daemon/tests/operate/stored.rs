@@ -17,7 +17,7 @@ fn west_drained() -> World {
         world.keep_state(2);
         name_peers(world, "west", "east");
     });
-    world.neap(2, "drain --wait 0 west");
+    world.neap(2, "drain --force --wait 0 west");
     world
 }
 
@@ -38,7 +38,7 @@ fn a_drain_follows_its_tunnel_through_a_restart_that_renames_or_swaps_peers() {
         name_peers(&world, to_1, to_3);
         world.crash_and_start(2);
         assert_eq!(drained_peers(&world, 2), [to_1]);
-        world.neap(2, &format!("drain --wait 0 {to_1}"));
+        world.neap(2, &format!("drain --force --wait 0 {to_1}"));
     }
 }
 
@@ -47,7 +47,7 @@ fn a_drain_is_written_again_if_its_file_has_gone() {
     let _together = together();
     let mut world = west_drained();
     fs::remove_file(world.path(2, "state").join("state.json")).unwrap();
-    world.neap(2, "drain --wait 0 west");
+    world.neap(2, "drain --force --wait 0 west");
     world.crash_and_start(2);
     assert_eq!(drained_peers(&world, 2), ["west"]);
 }
@@ -84,7 +84,7 @@ fn a_file_that_cannot_be_read_is_named_in_the_log_and_kept() {
     fs::write(dir.join("state.json"), &damaged).unwrap();
     world.start(2);
     world.converge();
-    world.neap(2, "drain --wait 0 east");
+    world.neap(2, "drain --force --wait 0 east");
     let mut files =
         fs::read_dir(dir).unwrap().map(|entry| fs::read(entry.unwrap().path()).unwrap_or_default());
     assert!(files.any(|file| file == damaged.as_bytes()), "the damaged file was overwritten");
@@ -134,7 +134,10 @@ fn drains_after_a_late_volume(meanwhile: impl FnOnce(&World)) -> Vec<String> {
 fn a_volume_that_is_mounted_late_keeps_its_state_unless_a_newer_drain_needs_the_place() {
     let _together = together();
     assert_eq!(drains_after_a_late_volume(|_| ()), ["west"]);
-    assert_eq!(drains_after_a_late_volume(|world| drop(world.neap(2, "drain --wait 0 east"))), ["east"]);
+    assert_eq!(
+        drains_after_a_late_volume(|world| drop(world.neap(2, "drain --force --wait 0 east"))),
+        ["east"]
+    );
 }
 
 #[test]
@@ -147,7 +150,7 @@ fn a_nodes_own_state_json_comes_before_the_file_that_it_once_used_beside_another
     fs::write(&file, r#"{"version": 1, "id": 77}"#).unwrap();
     world.start(2);
     world.converge();
-    world.neap(2, "drain --wait 0 east");
+    world.neap(2, "drain --force --wait 0 east");
     world.crash(2);
     fs::rename(&backup, &file).unwrap();
     world.start(2);

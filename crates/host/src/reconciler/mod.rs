@@ -263,7 +263,8 @@ impl Reconciler {
     }
 
     fn take(&mut self, now: Time, intent: Intent) -> io::Result<()> {
-        let Intent { routes, shared, bypassed, returning, peers, settle: _ } = intent;
+        let Intent { routes, shared, is_withdrawn, bypassed, returning, peers, settle: _ } = intent;
+        is_withdrawn.into_iter().for_each(|it| self.routes.set_unlearned(it));
         for (prefix, source) in returning {
             self.surroundings.add_sender(&mut self.requests, &mut self.routes, prefix, source);
         }

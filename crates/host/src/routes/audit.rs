@@ -5,23 +5,24 @@ use std::io;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
 use neap_core::Time;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage};
 
-use super::message::{Kind, recognise, whole};
+use super::message::{Kind, dumps, recognise, whole};
 use super::{Routes, Want, block_around, networks_of, source};
 use crate::intent::Inheritance;
 use crate::netlink::Netlink;
-use crate::route_message::{FAMILIES, ours, source_of};
+use crate::route_message::source_of;
 
 impl Routes {
     /// Reads back what the kernel really has, which mends routes that failed or that someone removed.
     /// With `adopt`, the prefixes of an earlier run are taken over, whichever table they are in.
     pub fn audit(&mut self, now: Time, netlink: &mut Netlink, adopt: bool) -> io::Result<()> {
         let expected = std::mem::take(&mut self.present);
-        for family in FAMILIES {
-            netlink.dump(Message::GetRoute(ours(family)), |message| {
+        for request in dumps(self.device) {
+            netlink.dump(request, |message| {
                 let Message::NewRoute(message) = message else { return };
                 match recognise(&message) {
                     Some((table, route @ (prefix, kind))) if table == self.table_of(route) => {
@@ -64,8 +65,8 @@ impl Routes {
     /// Puts back what someone has removed. Unlike an audit, that does not add to a backlog.
     pub fn put_back(&mut self, netlink: &mut Netlink) -> io::Result<()> {
         let mut missing = self.present.clone();
-        for family in FAMILIES {
-            netlink.dump(Message::GetRoute(ours(family)), |message| {
+        for request in dumps(self.device) {
+            netlink.dump(request, |message| {
                 if let Message::NewRoute(message) = message
                     && let Some((table, route)) = recognise(&message)
                     && table == self.table_of(route)
@@ -109,7 +110,8 @@ impl Routes {
         let routes = self.present.iter().copied().chain(strays).map(|route| (whole(route), route.1));
         // A prefix's route into the device comes after its guard here, and so decides.
         for (prefix, kind) in routes.collect::<BTreeSet<_>>() {
-            if matches!(kind, Kind::Device(_)) {
+            self.is_unlearned |= matches!(kind, Kind::Unlearned(_)) && self.table != MAIN_TABLE;
+            if matches!(kind, Kind::Device(_) | Kind::Unlearned(_)) {
                 self.await_node(now, prefix);
                 self.wanted.insert(prefix, Want::Lingering(now));
             } else if !self.own.contains(&prefix) {

@@ -3,15 +3,17 @@
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
 use neap_packet::is_default;
 use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, RouteType};
+use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol, RouteScope, RouteType};
 
-use crate::route_message::{metric, place, route_to};
+use crate::route_message::{FAMILIES, metric, ours, place, route_to};
 use crate::tables;
 
 /// Above what hosts give their own routes, so an equal prefix of theirs wins.
 const DEVICE_METRIC: u32 = 2048;
+const UNLEARNED_METRIC: u32 = 2176;
 const BORROWED_METRIC: u32 = 2304;
 const GUARD_METRIC: u32 = 2_000_000_000;
 
@@ -24,12 +26,15 @@ pub enum Kind {
     Guard(u8),
     /// A route into the device for a lost prefix that one around it serves. The next run need not wait for its node.
     Borrowed(u8),
+    /// A route into the device that other routing daemons do not learn, as it has the kernel's own protocol number. Its
+    /// metric differs too, so that the usual route is deleted and not replaced, which those daemons notice at once.
+    Unlearned(u8),
     Device(u8),
 }
 
 impl Kind {
     pub fn is_device(self) -> bool {
-        matches!(self, Self::Device(_) | Self::Borrowed(_))
+        matches!(self, Self::Device(_) | Self::Borrowed(_) | Self::Unlearned(_))
     }
 
     pub fn is_guard(self) -> bool {
@@ -39,7 +44,10 @@ impl Kind {
 
 /// The prefix that a route is there for.
 pub fn whole((prefix, kind): (IpNet, Kind)) -> IpNet {
-    let (Kind::Guard(depth) | Kind::Borrowed(depth) | Kind::Device(depth)) = kind else { return prefix };
+    let (Kind::Guard(depth) | Kind::Borrowed(depth) | Kind::Unlearned(depth) | Kind::Device(depth)) = kind
+    else {
+        return prefix;
+    };
     IpNet::new_assert(prefix.addr(), prefix.prefix_len() - depth).trunc()
 }
 
@@ -59,6 +67,11 @@ pub fn request(
         Kind::Borrowed(depth) => {
             route_to(table, prefix, RouteType::Unicast, BORROWED_METRIC + u32::from(depth))
         }
+        Kind::Unlearned(depth) => {
+            let mut route = route_to(table, prefix, RouteType::Unicast, UNLEARNED_METRIC + u32::from(depth));
+            route.header.protocol = RouteProtocol::Kernel;
+            route
+        }
         Kind::Device(depth) => route_to(table, prefix, RouteType::Unicast, DEVICE_METRIC + u32::from(depth)),
     };
     if kind.is_device() {
@@ -70,11 +83,29 @@ pub fn request(
     if add { Message::NewRoute(route) } else { Message::DelRoute(route) }
 }
 
+/// The requests that list all of these routes.
+pub fn dumps(device: u32) -> impl Iterator<Item = Message> {
+    let unlearned = move |family| {
+        let mut request = ours(family);
+        request.header.protocol = RouteProtocol::Kernel;
+        request.attributes.push(RouteAttribute::Oif(device));
+        request
+    };
+    FAMILIES.into_iter().flat_map(move |family| [ours(family), unlearned(family)]).map(Message::GetRoute)
+}
+
+pub fn is_unlearned(route: &RouteMessage) -> bool {
+    route.header.protocol == RouteProtocol::Kernel && recognise(route).is_some()
+}
+
 pub fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {
     let (table, prefix) = place(route)?;
     let metric = metric(route)?;
     let depth = |bits: Option<u32>| u8::try_from(bits?).ok().filter(|&bits| bits <= prefix.prefix_len());
     let kind = match depth(GUARD_METRIC.checked_sub(metric)) {
+        _ if route.header.protocol == RouteProtocol::Kernel => {
+            Kind::Unlearned(depth(metric.checked_sub(UNLEARNED_METRIC).filter(|_| table != MAIN_TABLE))?)
+        }
         Some(0) if table == tables::EXIT && !is_default(prefix) => Kind::Sieve,
         Some(depth) => Kind::Guard(depth),
         None if metric >= BORROWED_METRIC => Kind::Borrowed(depth(Some(metric - BORROWED_METRIC))?),

@@ -31,6 +31,7 @@ use neap_packet::{
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use self::message::Kind;
+pub use self::message::is_unlearned;
 use super::netlink::{MAX_REQUESTS, Netlink, family};
 use super::prefix::{halves, outwards};
 use super::tables;
@@ -112,6 +113,8 @@ pub struct Routes {
     /// When the present backlog began, and when it last grew.
     gathering: Option<(Time, Time)>,
     complaints: RateLimit,
+    /// The routes into the device are to be [`Kind::Unlearned`].
+    is_unlearned: bool,
 }
 
 impl Routes {
@@ -144,6 +147,7 @@ impl Routes {
             broken: BTreeSet::new(),
             gathering: None,
             complaints: RateLimit::new(3, Span::secs(60)),
+            is_unlearned: false,
         }
     }
 
@@ -252,6 +256,15 @@ impl Routes {
         if has_changed {
             self.dirty.extend(Vec::from_iter(self.members(range)));
             self.broken.extend((!covers && self.kinds(range).any(Kind::is_device)).then_some(range));
+        }
+    }
+
+    /// Keeps the routes in a table of the operator's from other routing daemons, or shows them again. The host's own
+    /// forwarding stays as it is.
+    pub fn set_unlearned(&mut self, is_unlearned: bool) {
+        if self.table != MAIN_TABLE && std::mem::replace(&mut self.is_unlearned, is_unlearned) != is_unlearned
+        {
+            self.dirty.extend(self.present.iter().map(|it| it.0));
         }
     }
 
@@ -694,7 +707,11 @@ impl Routes {
                 && !self.draws_all(whole);
             // Routes are added before others go. A guard that came first would hide the block's route for a moment.
             let wanted = [
-                routed.then_some(if is_lost { Kind::Borrowed(depth) } else { Kind::Device(depth) }),
+                routed.then_some(match (self.is_unlearned, is_lost) {
+                    (true, _) => Kind::Unlearned(depth),
+                    (false, true) => Kind::Borrowed(depth),
+                    (false, false) => Kind::Device(depth),
+                }),
                 guarded.then_some(Kind::Guard(depth)),
                 (!guarded && self.is_sieved(carrier)).then_some(Kind::Sieve),
             ];

@@ -11,6 +11,7 @@ use neap_packet::is_default;
 
 use super::tenants::flow_ends;
 use super::view::View;
+use crate::peers::Overlay;
 
 /// So many fit a reply to another node.
 const MOST_HEIRS: usize = 300;
@@ -23,7 +24,7 @@ const STEADY_AFTER: Span = Span::secs(5);
 const LEAST_RATE: f64 = 1.0;
 
 /// Finds the longest of some prefixes that has an address.
-pub(super) fn longest_match(prefixes: &[IpNet]) -> impl Fn(IpAddr) -> Option<IpNet> {
+fn longest_match(prefixes: &[IpNet]) -> impl Fn(IpAddr) -> Option<IpNet> {
     let lengths = BTreeSet::from_iter(prefixes.iter().map(IpNet::prefix_len));
     move |address| {
         let around = lengths.iter().rev().filter_map(|&length| IpNet::new(address, length).ok());
@@ -91,11 +92,7 @@ impl View<'_> {
     ///
     /// The rates of short flows do not add up. One that has just ended still counts beside the next, and a single packet
     /// has hardly a rate. So they only share out what the meters for their node show beyond the steady flows.
-    pub(super) fn flow_rates(
-        &self,
-        now: Time,
-        wanted: impl Fn(NodeId) -> bool,
-    ) -> Vec<(NodeId, FlowEnds, f64)> {
+    fn flow_rates(&self, now: Time, wanted: impl Fn(NodeId) -> bool) -> Vec<(NodeId, FlowEnds, f64)> {
         let traffic = &self.cx.plane.traffic;
         let flows = traffic.remembered_flows(now, |dest, _| wanted(dest));
         let is_steady = |flow: &Flow| now - flow.began >= STEADY_AFTER;
@@ -153,6 +150,15 @@ impl View<'_> {
             heir.others = successors[&heir.prefix][1..].to_vec();
         }
         heirs
+    }
+
+    /// An exit or an anycast node goes on answering its clients, and the host's own traffic needs no router.
+    pub fn entering(&self, now: Time, within: Span) -> BTreeSet<IpNet> {
+        let prefix_of = longest_match(self.prefixes.directory().prefixes(self.cx.config.id));
+        let sources = self.cx.plane.traffic.sources_since(now, Time(now.0.saturating_sub(within.0)));
+        let others = &sources - &self.prefixes.host_addresses().collect();
+        let networks = others.into_iter().filter_map(prefix_of);
+        networks.filter(|&it| !is_default(it) && it.prefix_len() < it.max_prefix_len()).collect()
     }
 
     pub fn replies(&self, now: Time) -> Vec<Replies> {

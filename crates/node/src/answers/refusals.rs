@@ -3,28 +3,12 @@
 use std::collections::BTreeSet;
 
 use ipnet::IpNet;
-use neap_api::control::errand::{Distrust, FlowEnds, MOST_ADDRESS_PAIRS};
-use neap_core::{NodeId, Time};
+use neap_api::control::errand::Distrust;
 use neap_packet::is_default;
 
-use super::heirs::longest_match;
 use super::view::View;
 
 impl View<'_> {
-    /// The sources and destinations of the flows to the node. The heaviest between each two prefixes come first.
-    pub fn address_pairs(&self, now: Time, node: NodeId) -> Vec<FlowEnds> {
-        let [ours, theirs] =
-            [self.cx.config.id, node].map(|it| longest_match(self.prefixes.directory().prefixes(it)));
-        let (mut flows, mut seen) = (self.flow_rates(now, |dest| dest == node), BTreeSet::new());
-        flows.sort_by(|a, b| b.2.total_cmp(&a.2));
-        let pairs = flows.into_iter().filter(|it| it.2 > 0.0).map(|it| it.1);
-        let mut covered = BTreeSet::new();
-        let (first, rest): (Vec<_>, _) = pairs
-            .filter(|&it| seen.insert(it))
-            .partition(|&([from, to], vni)| covered.insert((ours(from), theirs(to), vni)));
-        first.into_iter().chain(rest).take(MOST_ADDRESS_PAIRS).collect()
-    }
-
     pub fn distrust(&self) -> Distrust {
         let (me, directory, filter) = (self.cx.config.id, self.prefixes.directory(), self.prefixes.filter());
         let outside = BTreeSet::from_iter(
@@ -51,17 +35,5 @@ impl View<'_> {
             }
         }
         Distrust { refused, unchecked: filter.accept_sources.iter().copied().collect() }
-    }
-
-    /// Those of the pairs that this node would refuse from that one, for their source, their destination or its tenants.
-    pub fn refusals(&self, from: NodeId, mut pairs: Vec<FlowEnds>) -> Result<Vec<FlowEnds>, &'static str> {
-        self.cx.router.record(from).ok_or("it does not know that node yet")?;
-        let (table, tenants) = (self.prefixes.directory().table(), self.cx.plane.traffic.tenants.rules());
-        pairs.retain(|&(it, vni)| {
-            table.lookup(it[1]) != Some(self.cx.config.id)
-                || !table.accepts(self.cx.config.id, from, it[0])
-                || tenants.between(it, vni).is_err()
-        });
-        Ok(pairs)
     }
 }

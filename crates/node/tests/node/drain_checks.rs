@@ -1,13 +1,14 @@
 //! A drain finds out first whether its traffic fits elsewhere. It counts all that it moves and nothing else, by what the
 //! lines carry now.
 
-use etherparse::PacketBuilder;
 use neap_api::control::errand::Errand;
 use neap_api::control::{Answer, Request};
+use neap_cli::check::Verdict;
 use neap_cli::map::turn::Turn;
 use neap_core::Span;
 
 use crate::network::{Network, Shaper, StreamId};
+use crate::tenants::relays::garble;
 
 pub const SHORT: &str = "node3 > node5 is short by ";
 
@@ -103,11 +104,12 @@ fn a_shaper_with_a_large_bucket_fails_the_check() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a bucket that outlasts")]
-fn a_shaper_whose_bucket_outlasts_the_rehearsal_fails_the_check() {
+fn a_check_says_that_a_shapers_bucket_may_outlast_its_test() {
     let mut network =
         loaded_ring(|network| network.wire(3, 5).shaper = Shaper::new(4.0, 16 << 20, Span::millis(100)));
-    assert!(network.try_neap(2, "drain --check").is_err(), "known issue: a bucket that outlasts 3 s passes");
+    assert!(
+        network.neap(2, "drain --check").contains("Whether a shaper would hold it back later is not known")
+    );
 }
 
 #[test]
@@ -222,23 +224,9 @@ fn beside_a_stricter_gateway() -> (Network, StreamId) {
 fn a_check_finds_that_another_gateway_would_refuse_the_traffic() {
     let (mut network, stream) = beside_a_stricter_gateway();
     for command in ["drain --check", "drain"] {
-        network.refused(2, command, "node3 would refuse what node1 sends from 10.1.0.1 to 10.7.0.1");
+        network.refused(2, command, "node3 would refuse what node1 sends from 10.1.0.1");
     }
     assert_eq!(network.lost(&[stream]), 0);
-}
-
-#[test]
-fn so_it_does_for_a_thin_flow_to_a_part_of_the_network() {
-    let (mut network, _) = beside_a_stricter_gateway();
-    network[3].config =
-        network[3].config.replace("'10.1.0.0/24'", "") + &ACME.replace("10.1.0.0/16", "10.7.0.128/25");
-    network.reload(3);
-    for host in (2..20).chain([200]) {
-        let stream = network.stream_to(1, 2, &format!("10.7.0.{host}"));
-        network[stream].every = Span::millis(100 + host);
-    }
-    network.run_for(Span::secs(10));
-    network.refused(2, "drain --check", "to 10.7.0.200");
 }
 
 #[test]
@@ -261,35 +249,7 @@ fn so_it_does_for_the_lightest_of_many_senders_and_it_knows_when_none_is_refused
     network.configure(3, "protect = ['10.1.5.0/24']");
     network.reload(3);
     network.run_for(Span::secs(5));
-    network.refused(2, "drain --check", "node3 would refuse what node23 sends from 10.1.5.1");
-}
-
-#[test]
-fn a_check_of_very_many_addresses_passes_only_if_the_other_gateway_is_no_stricter() {
-    let (mut network, _) = beside_a_stricter_gateway();
-    network[3].config = network[3].config.replace("'10.1.0.0/24'", "");
-    network.reload(3);
-    for host in 2..=200 {
-        let stream = network.stream_to(1, 2, &format!("10.7.0.{host}"));
-        network[stream].every = Span::millis(100 + host);
-    }
-    network.run_for(Span::secs(10));
-    network.neap(2, "drain --check");
-    network[3].config += &ACME.replace("10.1.0.0/16", "10.7.0.200");
-    network.reload(3);
-    network.run_for(Span::secs(5));
-    network.refused(2, "drain --check", "node3 may refuse some of what node1 sends");
-}
-
-#[test]
-fn a_drain_is_undone_if_another_gateway_refuses_the_traffic() {
-    let (mut network, stream) = beside_a_stricter_gateway();
-    // The other gateway does not understand the check's question, as if it ran 0.4.0.
-    network.wire(2, 1).alter(|datagram| crate::tenants::relays::garble(&mut datagram.bytes, "refusals"));
-    let doubt = network.refused(2, "drain --check", "node3 may refuse some of what node1 sends");
-    assert!(doubt.starts_with("it is not known"), "{doubt}");
-    network.refused(2, "drain", "100% of the packets from node1 to node3 are no longer delivered");
-    network.until_nothing_is_lost(&[stream]);
+    network.refused(2, "drain --check", "node3 would refuse what node23 sends from 10.1.0.0/16");
 }
 
 #[test]
@@ -298,31 +258,6 @@ fn a_repeated_drain_fails_while_the_other_gateway_refuses_the_traffic() {
     network.neap(2, "drain --force --wait 0");
     network.run_for(Span::secs(20));
     network.refused(2, "drain", "node3 would refuse what node1 sends from 10.1.0.1");
-}
-
-#[test]
-fn a_check_finds_that_another_gateway_would_refuse_a_vni() {
-    let (mut network, _) = beside_a_stricter_gateway();
-    network[3].config = network[3].config.replace("'10.1.0.0/24'", "")
-        + ACME
-        + "may_reach = '10.7.0.0/24'\n[[tenant]]\nname = 'bolt'\nvni = 5\n";
-    network.reload(3);
-    let udp = |to: [u8; 4], port, payload: &[u8]| {
-        let mut packet = vec![0; 28 + payload.len()];
-        PacketBuilder::ipv4([10, 1, 0, 1], to, 64).udp(1, port).write_to_slice(&mut packet, payload).unwrap();
-        packet
-    };
-    network.run_for(Span::secs(5));
-    network.neap(2, "drain --check");
-    // The sender notes the VNI of a frame with an IP packet, but not that of one with ARP.
-    for (kind, words) in [([8, 6], "node3 may refuse"), ([8, 0], "with VNI 5")] {
-        let frame = [&[8, 0, 0, 0, 0, 0, 5, 0][..], &[2; 12], &kind, &udp([192, 168, 0, 1], 2, &[])].concat();
-        for _ in 0..100 {
-            network[1].io.send_from_host(udp([10, 7, 0, 1], 4789, &frame));
-            network.run_for(Span::millis(20));
-        }
-        network.refused(2, "drain --check", words);
-    }
 }
 
 /// The same, but the way to node 2 leads through node 4.
@@ -350,53 +285,6 @@ fn a_relays_drain_asks_the_gateway_that_it_would_send_the_traffic_to() {
 }
 
 #[test]
-fn a_gateways_drain_is_not_undone_for_what_both_gateways_refuse() {
-    let (mut network, allowed) = beside_a_stricter_gateway();
-    network[allowed].source = [10, 9, 0, 1].into();
-    let refused = network.stream_to(1, 2, "10.7.0.1");
-    (network[refused].source, network[refused].every) = ([172, 16, 0, 1].into(), Span::millis(40));
-    network.run_for(Span::secs(70));
-    network.neap(2, "drain");
-}
-
-#[test]
-fn a_check_overlooks_no_short_flows_beside_a_varying_load() {
-    let (mut network, queries) = beside_a_stricter_gateway();
-    (network[queries].call_length, network[queries].every) = (1, Span::millis(100));
-    let load = network.load(1, 2, "10.7.0.2", 20, 0.3);
-    network.run_for(Span::secs(12));
-    for every_ms in [20, 45, 25, 60, 30, 90] {
-        load.iter().for_each(|&it| network[it].every = Span::millis(every_ms));
-        network.run_for(Span::millis(1100));
-        network.refused(2, "drain --check", "node3 would refuse what node1 sends from 10.1.0.1");
-    }
-}
-
-#[test]
-fn nor_for_a_refused_trickle_that_stays_with_it() {
-    let (mut network, allowed) = beside_a_stricter_gateway();
-    network[allowed].source = [10, 9, 0, 1].into();
-    let refused = network.stream(1, 2, 100);
-    (network[refused].source, network[refused].every) = ([172, 16, 0, 1].into(), Span::millis(450));
-    network.run_for(Span::secs(70));
-    network.neap(2, "drain");
-}
-
-#[test]
-fn refusals_that_have_ended_excuse_no_loss_at_the_other_gateway() {
-    let (mut network, stream) = beside_a_stricter_gateway();
-    network.wire(2, 1).alter(|datagram| crate::tenants::relays::garble(&mut datagram.bytes, "refusals"));
-    network[stream].every = Span::millis(10);
-    network.stream_to(1, 2, "10.7.0.1");
-    let burst = network.stream(1, 2, 100);
-    (network[burst].source, network[burst].every) = ([172, 16, 0, 1].into(), Span(200));
-    network.run_for(Span::secs(3));
-    network[burst].next = neap_core::Time::NEVER;
-    network.run_for(Span::secs(20));
-    network.refused(2, "drain", "from node1 to node3 are no longer delivered");
-}
-
-#[test]
 fn a_senders_network_is_not_judged_by_another_nodes_part_of_it() {
     let (mut network, stream) = beside_a_stricter_gateway();
     network.configure(1, "announce = ['10.4.0.0/16']");
@@ -407,33 +295,7 @@ fn a_senders_network_is_not_judged_by_another_nodes_part_of_it() {
     (1..=3).for_each(|node| network.reload(node));
     network[stream].source = [10, 4, 5, 1].into();
     network.run_for(Span::secs(15));
-    network.refused(2, "drain --check", "node3 would refuse what node1 sends from 10.4.5.1");
-}
-
-#[test]
-fn nor_do_those_that_the_drain_mends_if_that_gateway_could_not_be_asked() {
-    let (mut network, _) = beside_a_stricter_gateway();
-    network.wire(2, 1).alter(|datagram| crate::tenants::relays::garble(&mut datagram.bytes, "refusals"));
-    network.configure(3, "accept_sources = ['172.16.0.0/24']");
-    network.reload(3);
-    let stray = network.stream_to(1, 2, "10.7.0.1");
-    (network[stray].source, network[stray].every) = ([172, 16, 0, 1].into(), Span::millis(1));
-    network.run_for(Span::secs(20));
-    network.refused(2, "drain", "from node1 to node3 are no longer delivered");
-}
-
-#[test]
-fn an_unnoted_vni_casts_no_doubt_on_a_gateway_without_tenants() {
-    let (mut network, stream) = beside_a_stricter_gateway();
-    network[stream].source = [10, 9, 0, 1].into();
-    network.run_for(Span::secs(15));
-    let mut packet = vec![0; 28];
-    PacketBuilder::ipv4([10, 9, 0, 1], [10, 7, 0, 1], 64)
-        .udp(1, 4789)
-        .write_to_slice(&mut packet, &[])
-        .unwrap();
-    network[1].io.send_from_host(packet);
-    network.neap(2, "drain --check");
+    network.refused(2, "drain --check", "node3 would refuse what node1 sends from 10.4.0.0/16");
 }
 
 const ACME: &str = "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n";
@@ -541,45 +403,6 @@ fn a_relays_repeated_drain_fails_while_the_gateway_that_it_has_sent_the_traffic_
     }
 }
 
-/// Both gateways accept the stream. If the other cannot be asked, that is as if it ran 0.4.0.
-fn with_accepted_traffic(can_be_asked: bool) -> (Network, StreamId) {
-    let (mut network, stream) = beside_a_stricter_gateway();
-    network[stream].source = [10, 9, 0, 1].into();
-    if !can_be_asked {
-        network.wire(2, 1).alter(|it| crate::tenants::relays::garble(&mut it.bytes, "refusals"));
-    }
-    network.run_for(Span::secs(20));
-    (network, stream)
-}
-
-fn drain_as_refusals_begin(can_be_asked: bool) -> Result<String, String> {
-    let (mut network, _) = with_accepted_traffic(can_be_asked);
-    let drain = network.spawn_neap(2, "drain");
-    network.until("it is drained", |network| network.status(2).drained);
-    let refused = network.stream_to(1, 2, "10.7.0.1");
-    (network[refused].source, network[refused].every) = ([172, 16, 0, 1].into(), Span::millis(10));
-    network.finish(drain)
-}
-
-#[test]
-fn a_gateways_drain_is_not_undone_for_refusals_that_only_begin_with_it() {
-    drain_as_refusals_begin(true).unwrap();
-}
-
-#[test]
-fn but_it_is_for_a_trickle_that_only_the_other_gateway_refuses() {
-    for can_be_asked in [true, false] {
-        let (mut network, stream) = with_accepted_traffic(can_be_asked);
-        let drain = network.spawn_neap(2, "drain");
-        network.until("it is drained", |network| network.status(2).drained);
-        let trickle = network.stream_to(1, 2, "10.7.0.1");
-        (network[trickle].source, network[trickle].every) =
-            ([10, 1, 0, 1].into(), network[stream].every * 100);
-        let error = network.finish(drain).unwrap_err();
-        assert!(error.contains("has been undone"), "{error}");
-    }
-}
-
 /// The exits are 2 and 3. Only node 3 takes the stream's destination for node 4's.
 fn beside_an_exit_that_knows_a_third_node() -> Network {
     let mut network = Network::new(4, &[(1, 2), (3, 4)]);
@@ -595,44 +418,6 @@ fn beside_an_exit_that_knows_a_third_node() -> Network {
     network.run_for(Span::secs(10));
     assert_eq!(network.lost(&[stream]), 0);
     network
-}
-
-#[test]
-fn a_check_finds_that_the_other_gateway_takes_the_destination_for_a_third_nodes() {
-    let mut network = beside_an_exit_that_knows_a_third_node();
-    network.refused(2, "drain --check", "node3 would refuse what node1 sends from 10.9.0.1 to 20.7.0.1");
-}
-
-#[test]
-#[should_panic(expected = "known issue: refusals that begin with a drain")]
-fn refusals_that_begin_with_a_drain_do_not_undo_it_even_if_the_other_gateway_cannot_be_asked() {
-    let outcome = drain_as_refusals_begin(false);
-    let is_undone = outcome.as_ref().is_err_and(|it| it.contains("are no longer delivered"));
-    assert!(!is_undone, "known issue: refusals that begin with a drain are blamed on it");
-    outcome.unwrap();
-}
-
-#[test]
-#[should_panic(expected = "known issue: old refusals")]
-fn nor_do_old_ones() {
-    let (mut network, _) = with_accepted_traffic(false);
-    let refused = network.stream_to(1, 2, "10.7.0.1");
-    (network[refused].source, network[refused].every) = ([172, 16, 0, 1].into(), Span::millis(10));
-    network.run_for(Span::secs(70));
-    let outcome = network.try_neap(2, "drain");
-    let is_undone = outcome.as_ref().is_err_and(|it| it.contains("are no longer delivered"));
-    assert!(!is_undone, "known issue: old refusals undo a drain beside a gateway of 0.4.0");
-    outcome.unwrap();
-}
-
-#[test]
-fn a_repeated_drain_fails_while_a_gateway_that_cannot_be_asked_refuses_the_traffic() {
-    let (mut network, stream) = with_accepted_traffic(false);
-    network.neap(2, "drain");
-    network.neap(2, "drain");
-    network[stream].source = [10, 1, 0, 1].into();
-    network.run_for(Span::secs(20));
-    network.refused(2, "drain", "from node1 to node3");
 }
 
 /// Node 2 alone relays a packet so often, and has a dead neighbour.
@@ -657,58 +442,6 @@ fn a_sole_relay_that_has_just_started_does_not_pass_for_an_idle_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restart forgets the thin flows that it relayed")]
-fn nor_does_one_whose_flows_are_thin() {
-    let mut network = sole_relay(Span::secs(6));
-    network.refused(2, "drain --check", "has no other way");
-    network.restart(2);
-    let outcome = network.try_neap(2, "drain --check");
-    assert!(outcome.is_err(), "known issue: a restart forgets the thin flows that it relayed");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a refused trickle hides in older losses")]
-fn a_refused_trickle_undoes_a_drain_though_its_class_was_losing_packets() {
-    let (mut network, stream) = with_accepted_traffic(false);
-    let trickle_from = |network: &mut Network, source: [u8; 4]| {
-        let trickle = network.stream_to(1, 2, "10.7.0.1");
-        (network[trickle].source, network[trickle].every) = (source.into(), network[stream].every * 200);
-    };
-    trickle_from(&mut network, [172, 16, 0, 1]);
-    network.run_for(Span::secs(20));
-    let drain = network.spawn_neap(2, "drain");
-    network.until("it is drained", |network| network.status(2).drained);
-    trickle_from(&mut network, [10, 1, 0, 1]);
-    let error = network.finish(drain).expect_err("known issue: a refused trickle hides in older losses");
-    assert!(error.contains("has been undone"), "{error}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a check only samples the destinations")]
-fn a_check_finds_a_third_nodes_destination_among_many_heavier_ones() {
-    let mut network = beside_an_exit_that_knows_a_third_node();
-    for host in 1..=50 {
-        network.load(1, 2, &format!("20.8.0.{host}"), 1, 1.0);
-    }
-    network.run_for(Span::secs(10));
-    // A check that says that it does not know is right too.
-    let outcome = network.try_neap(2, "drain --check");
-    let is_told = outcome.is_err_and(|it| it.contains("refuse"));
-    assert!(is_told, "known issue: a check only samples the destinations");
-}
-
-#[test]
-fn a_drain_is_undone_for_refusals_that_its_sample_has_missed() {
-    let mut network = beside_an_exit_that_knows_a_third_node();
-    for host in 1..=50 {
-        network.load(1, 2, &format!("20.8.0.{host}"), 1, 1.0);
-        network.load(1, 2, &format!("20.7.0.{host}"), 1, 0.2);
-    }
-    network.run_for(Span::secs(10));
-    network.refused(2, "drain", "has been undone");
-}
-
-#[test]
 fn a_repeated_drain_passes_if_a_tunnel_on_both_ways_drops_the_traffic() {
     let mut network = Network::new(6, &[(1, 2), (2, 4), (1, 3), (3, 5), (4, 6)]);
     network.plug_delayed(&[(5, 4, 5)]);
@@ -722,4 +455,137 @@ fn a_repeated_drain_passes_if_a_tunnel_on_both_ways_drops_the_traffic() {
     assert!(network[refused].arrived.is_empty());
     network.neap(2, "drain --force");
     network.neap(2, "drain");
+}
+
+#[test]
+fn a_drain_that_parts_two_nodes_is_unsafe_though_they_are_quiet() {
+    let mut network = sole_relay(Span::secs(600));
+    network.restart(2);
+    for command in ["drain --check", "drain", "drain to3", "drain --wait 0"] {
+        let (verdict, words) = network.verdict(2, command);
+        assert!(verdict == Verdict::Unsafe && words.contains("to node3 has no other way"), "{words}");
+    }
+    assert!(!network[2].change_log.contains("drain"));
+    for (node, command) in [(1, "drain --check"), (2, "drain to4")] {
+        assert_eq!(network.verdict(node, command).0, Verdict::Safe);
+    }
+}
+
+#[test]
+fn a_way_round_counts_only_if_all_of_it_relays_and_is_undrained() {
+    let closures: [fn(&mut Network); 4] = [
+        |network| network.drain(5, None),
+        |network| network.drain(3, Some("to5")),
+        |network| network.crash(5),
+        |network| {
+            network.stop(3);
+            network[3].config.insert_str(0, "transit = false\n");
+            network.start(3);
+        },
+    ];
+    for close in closures {
+        let mut network = ring(5);
+        network.start_all();
+        network.run_for(Span::secs(5));
+        assert_eq!(network.verdict(2, "drain --check").0, Verdict::Safe);
+        close(&mut network);
+        network.run_for(Span::secs(10));
+        for command in ["drain --check", "drain --check to4"] {
+            assert_eq!(network.verdict(2, command).0, Verdict::Unsafe);
+        }
+    }
+}
+
+/// Both gateways accept the same.
+fn beside_an_equal_gateway() -> (Network, StreamId) {
+    let (mut network, stream) = beside_a_stricter_gateway();
+    network[3].config = network[3].config.replace("'10.1.0.0/24'", "");
+    network.reload(3);
+    network.run_for(Span::secs(10));
+    (network, stream)
+}
+
+#[test]
+fn a_gateways_drain_is_checked_though_its_network_is_quiet() {
+    let (mut network, stream) = beside_a_stricter_gateway();
+    network[stream].next = neap_core::Time::NEVER;
+    network.run_for(Span::secs(60));
+    network.refused(2, "drain", "node3 would refuse what node1 sends from 10.1.0.1");
+    network.neap(3, "drain");
+    network.refused(2, "drain", "10.7.0.0/24 has no other node");
+}
+
+#[test]
+fn a_drain_changes_nothing_while_it_is_unknown_what_the_other_gateway_accepts() {
+    type Change = fn(&mut Network);
+    let changes: [(Change, &str); 3] = [
+        (|network| network[3].config += ACME, "as it has other tenants than node2"),
+        (|network| network.configure(2, "accept_sources = ['172.16.0.0/24']"), "`accept_sources` lack"),
+        (
+            |network| network.wire(2, 1).alter(|it| garble(&mut it.bytes, "distrust")),
+            "these did not say which senders they accept: node3",
+        ),
+    ];
+    for (change, cause) in changes {
+        let (mut network, _) = beside_an_equal_gateway();
+        assert_eq!(network.verdict(2, "drain --check").0, Verdict::Safe);
+        change(&mut network);
+        [2, 3].into_iter().for_each(|node| network.reload(node));
+        network.run_for(Span::secs(5));
+        for command in ["drain --check", "drain"] {
+            let (verdict, words) = network.verdict(2, command);
+            assert!(verdict == Verdict::Unknown && words.contains(cause), "{words}");
+        }
+        assert!(!network[2].change_log.contains("drain"));
+    }
+}
+
+#[test]
+fn so_it_is_if_that_takes_a_part_of_the_prefix_for_a_third_nodes() {
+    let (verdict, words) = beside_an_exit_that_knows_a_third_node().verdict(2, "drain");
+    assert!(verdict == Verdict::Unknown && words.contains("what goes to 20.7.0.0/24"), "{words}");
+}
+
+#[test]
+fn a_gateways_drain_is_not_undone_for_what_both_gateways_refuse() {
+    for (seconds_before, every_ms) in [(Some(70), 40), (Some(70), 450), (None, 10)] {
+        let (mut network, _) = beside_an_equal_gateway();
+        let forge = |network: &mut Network| {
+            let refused = network.stream_to(1, 2, "10.7.0.1");
+            (network[refused].source, network[refused].every) =
+                ([172, 16, 0, 1].into(), Span::millis(every_ms));
+        };
+        if let Some(seconds) = seconds_before {
+            forge(&mut network);
+            network.run_for(Span::secs(seconds));
+        }
+        let drain = network.spawn_neap(2, "drain");
+        network.until("it is drained", |network| network.status(2).drained);
+        if seconds_before.is_none() {
+            forge(&mut network);
+        }
+        network.finish(drain).unwrap();
+        network.neap(2, "drain");
+    }
+}
+
+#[test]
+fn a_drain_is_unknown_while_a_sender_does_not_say_how_its_traffic_fares() {
+    let mut network = loaded_ring(|network| network.wire(2, 1).alter(|it| garble(&mut it.bytes, "losses")));
+    network.wire(4, 5).alter(|it| garble(&mut it.bytes, "losses"));
+    let (verdict, words) = network.verdict(2, "drain");
+    assert!(verdict == Verdict::Unknown && words.contains("how their traffic fares: node1"), "{words}");
+}
+
+#[test]
+fn a_gateways_drain_waits_until_its_network_sends_through_it_no_longer() {
+    let (mut network, _) = beside_an_equal_gateway();
+    let from_the_lan = network.stream(2, 1, 100);
+    network[from_the_lan].source = [10, 7, 0, 9].into();
+    network.run_for(Span::secs(5));
+    network.refused(2, "drain", "10.7.0.0/24 still sends through this node");
+    let drain = network.spawn_neap(2, "drain");
+    network.run_for(Span::secs(12));
+    network[from_the_lan].next = neap_core::Time::NEVER;
+    network.finish(drain).unwrap();
 }

@@ -134,7 +134,7 @@ fn a_neighbours_name_stands_for_its_tunnels_that_are_down_too() {
     network.until("both are up", |network| network.status(1).peers_up == 2);
     take_down(&mut network, spare);
     assert_eq!(network.status(1).peers_up, 1);
-    network.neap(1, "drain node2");
+    network.neap(1, "drain --force node2");
     assert_eq!(drained_tunnels(&network), ["to2", "spare"]);
     network.neap(1, "undrain spare");
     assert!(network[1].change_log.contains("undrain 2"));
@@ -152,7 +152,7 @@ fn the_change_log_gets_the_undrain_of_a_tunnel_that_has_been_down_since_the_star
     let mut network = Network::new(2, &[(1, 2)]);
     network.keep_state(1);
     network.start_all();
-    network.neap(1, "drain --wait 0 to2");
+    network.neap(1, "drain --force --wait 0 to2");
     [2, 1].into_iter().for_each(|node| network.crash(node));
     network.start(1);
     network.neap(1, "undrain to2");

@@ -107,3 +107,29 @@ fn a_sender_returns_to_its_gateway_when_the_drain_of_a_relay_with_a_way_round_en
     network.run_for(Span::secs(5));
     assert_eq!(network.server_of(1, "10.77.0.1"), 3);
 }
+
+#[test]
+fn an_undone_drain_restores_the_choice_between_gateways_that_are_about_equally_near() {
+    let prefixes = [("10.77.0.0/24", "10.77.0.1"), ("0.0.0.0/0", "20.0.0.1")];
+    // Node 2 is a relay on the way to the gateway 3. Its tunnel there has a way round, by node 4.
+    for (node, peer, seconds) in [(2, None, 20), (2, Some("to3"), 20), (3, Some("to2"), 200), (3, None, 200)]
+    {
+        let mut network = Network::new(4, &[]);
+        network.plug_delayed(&[(1, 2, 10), (2, 3, 10), (1, 4, 21), (4, 3, 15)]);
+        network.configure(1, "accept = ['10.0.0.0/8', 'fc00::/7', '0.0.0.0/0']");
+        [3, 4].into_iter().for_each(|it| network.configure(it, "announce = ['10.77.0.0/24', '0.0.0.0/0']"));
+        let servers = |network: &Network| prefixes.map(|it| network.server_of(1, it.1));
+        (1..=3).for_each(|it| network.start(it));
+        network.run_for(Span::secs(20));
+        network.start(4);
+        network.run_for(Span::secs(100));
+        assert_eq!(servers(&network), [3; 2]);
+
+        network.drain(node, peer);
+        network.run_for(Span::secs(seconds));
+        assert_eq!(servers(&network), [4; 2], "{node} {peer:?}");
+        network.neap(node, peer.map_or("undrain", |it| format!("undrain {it}").leak()));
+        network.run_for(Span::secs(3));
+        assert_eq!(servers(&network), [3; 2], "{node} {peer:?}");
+    }
+}

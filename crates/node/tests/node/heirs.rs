@@ -9,7 +9,7 @@ use crate::network::Network;
 
 const ANYCAST: &str = "10.9.9.9";
 const INTERNET: &str = "20.0.0.1";
-const STRANDED: &str = "between node1 and 0.0.0.0/0 has no other node";
+const STRANDED: &str = "0.0.0.0/0 has no other node";
 /// By then news has spread, and the meters show a new flow.
 const SETTLING: Span = Span::secs(2);
 

@@ -104,7 +104,9 @@ pub struct Entry {
     standby: Option<Box<Standby>>,
     /// The node that had this address in the last run.
     pub former: Option<NodeId>,
-    /// The node that was chosen when an operator drained it, and until when it is taken back for being as near as any.
+    /// When each node that has been chosen was last left.
+    departures: SmallVec<[(NodeId, Time); 1]>,
+    /// The node that was chosen before a drain which has ended, and until when it is taken back for being as near as any.
     displaced: Option<(NodeId, Time)>,
     settling_until: Time,
     held_until: Time,
@@ -221,15 +223,18 @@ impl Entry {
         (self.chosen, self.resumed_until) = (Some(node), now + AWAIT + SETTLING);
     }
 
-    /// A drain that is soon undone, as one whose traffic did not fit, must put that traffic back.
-    pub fn note_drain(&mut self, now: Time, is_drained: impl Fn(&NodeId) -> bool) {
-        self.displaced = self.chosen.filter(is_drained).map(|node| (node, now + HOLD)).or(self.displaced);
+    pub fn note_departure(&mut self, now: Time, node: NodeId) {
+        self.departures.retain(|it| it.0 != node);
+        self.departures.push((node, now));
     }
 
-    /// A drain's metrics can come a moment before its record.
-    pub fn end_hold_begun_since(&mut self, since: Time) {
-        if self.held_until + Span::secs(1) >= since + HOLD {
-            self.held_until = Time(0);
+    /// A drain has ended that `began` then. It may have caused a change for as long as a hold and the `patience` last,
+    /// and its metrics can come a moment before its record.
+    pub fn restore(&mut self, now: Time, began: Time, patience: Span) {
+        let is_caused = |left: Time| left + Span::secs(1) >= began && left - began <= HOLD + patience;
+        if let Some(first) = self.departures.iter().position(|it| is_caused(it.1)) {
+            (self.displaced, self.held_until) = (Some((self.departures[first].0, now + SETTLING)), Time(0));
+            self.departures.truncate(first);
         }
     }
 
@@ -338,7 +343,7 @@ impl Entry {
         // A fifth, plus half a millisecond: well above what prices wander by, and well under the 2x of locality.
         let margin = Metric(least.without_last_resorts().0.0 / 5 + 500);
         let is_back = |&mut (node, until): &mut (NodeId, Time)| {
-            now < until.min(self.settling_until)
+            now < until
                 && !is_drained(node)
                 && offers.iter().any(|offer| offer.1 == node && offer.0 <= least + margin)
         };

@@ -245,6 +245,19 @@ impl Traffic {
         flows
     }
 
+    /// The outer sources of the flows that have sent since that time.
+    pub fn sources_since(&self, now: Time, since: Time) -> BTreeSet<IpAddr> {
+        let mut sources = BTreeSet::new();
+        self.flows.remembered(
+            now,
+            |key, _| !key.is_bucket(),
+            |_, entry, _| {
+                sources.extend((entry.last_packet() >= since).then(|| entry.label.outer_addresses()[0]))
+            },
+        );
+        sources
+    }
+
     pub fn all_senders(&self, now: Time) -> Vec<(LinkId, Sender)> {
         let mut senders = Vec::new();
         self.senders.running(

@@ -66,6 +66,10 @@ pub struct Entry<L> {
 }
 
 impl<L> Entry<L> {
+    pub fn last_packet(&self) -> Time {
+        self.meter.last_packet()
+    }
+
     pub fn sent(&self) -> FlowSent {
         self.meter.sent()
     }

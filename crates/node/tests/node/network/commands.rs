@@ -162,3 +162,10 @@ pub fn execute(daemon: &dyn Daemon, line: &str) -> Outcome {
     };
     outcome.map_err(|error| format!("{error:#}"))
 }
+
+pub fn report(daemon: &dyn Daemon, line: &str) -> drain::Report {
+    let Command::Drain(args) = Command::parse_from(["neap"].into_iter().chain(line.split(' '))) else {
+        panic!()
+    };
+    drain::report(daemon, &args).0
+}

@@ -360,6 +360,13 @@ impl Network {
         error
     }
 
+    /// The verdict of a `neap drain`, and its words.
+    pub fn verdict(&mut self, node: usize, command: &'static str) -> (neap_cli::check::Verdict, String) {
+        let job = self.spawn(node, move |daemon| commands::report(daemon, command));
+        let report = self.finish(job);
+        (report.verdict.expect(&report.message), report.message)
+    }
+
     /// Drains the node or a tunnel, without the command's checks.
     pub fn drain(&mut self, node: usize, peer: Option<&str>) {
         assert!(matches!(
