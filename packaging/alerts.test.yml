@@ -16,7 +16,14 @@ tests:
       - {series: 'neap_sla_unknown_packets_total{instance="a",far_site="mute",class="games"}', values: 0+1000x20}
       - {series: 'neap_sla_lost_destinations{instance="a"}', values: 0x20}
       - {series: 'neap_sla_lost_destinations{instance="b"}', values: 1x20}
+      - {series: 'neap_sla_undelivered_networks{instance="a"}', values: 0x20}
+      - {series: 'neap_sla_undelivered_networks{instance="b"}', values: 1x20}
     alert_rule_test:
+      - eval_time: 20m
+        alertname: NeapUndelivered
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations: {summary: "b sends to a network that its node has no way to; see neap map"}
       - eval_time: 20m
         alertname: NeapPathCut
         exp_alerts:

@@ -98,6 +98,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot reach a node that it was sending to; see neap sla"
+      - alert: NeapUndelivered
+        expr: neap_sla_undelivered_networks > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} sends to a network that its node has no way to; see neap map"
       - alert: NeapPathUnmeasured
         expr: rate(neap_sla_unknown_packets_total[5m]) > rate(neap_sla_packets_total[5m])
         for: 10m

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use ipnet::IpNet;
 use neap_core::wire::{Adjacency, NodeFacts, TunnelFacts, TunnelState};
 use neap_core::{Answers, Condition, Metric, NodeId, Router};
 use serde::{Serialize, Serializer};
@@ -28,6 +29,7 @@ struct Known {
     site: Option<String>,
     metric: Metric,
     tenants: Option<u64>,
+    wayless: Vec<IpNet>,
     /// The map's list, for a node that gave no answer.
     adjacencies: Vec<Adjacency>,
 }
@@ -58,6 +60,7 @@ impl Findings {
                     site: record.site.clone(),
                     metric,
                     tenants: record.roles.and_then(|it| it.tenants),
+                    wayless: record.wayless().into(),
                     adjacencies: adjacencies.into(),
                 },
             )
@@ -81,7 +84,7 @@ impl Findings {
         let reachable = self.known.values().filter(|it| it.metric.is_finite());
         reachable.filter_map(|it| it.tenants).for_each(|it| *digests.entry(it).or_default() += 1);
         let usual = digests.into_iter().max_by_key(|it| it.1).map(|it| it.0);
-        let node = |(id, Known { name, metric, tenants, .. }): (_, &Known)| {
+        let node = |(id, Known { name, metric, tenants, wayless, .. }): (_, &Known)| {
             let facts = self.answers.get(id);
             let versions = facts.and_then(|facts| facts.versions);
             Node {
@@ -100,6 +103,8 @@ impl Findings {
                 },
                 drained: facts.is_some_and(|facts| facts.drained),
                 never_transit: facts.is_some_and(|facts| facts.never_transit),
+                duplicate_id: facts.is_some_and(|facts| facts.has_duplicate),
+                wayless: wayless.clone(),
                 tenants: tenants.map(digest_text),
                 tenants_differ: metric.is_finite() && *tenants != usual,
                 host_delay_ms: facts.map_or(0.0, |facts| facts.host_delay.as_secs() * 1e3),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::control::errand::Suspect;
@@ -33,6 +34,12 @@ pub struct Node {
     pub drained: bool,
     #[serde(default)]
     pub never_transit: bool,
+    /// Another node has used its id within the last two minutes.
+    #[serde(default)]
+    pub duplicate_id: bool,
+    /// The networks that it announces, though it has no route to them and has had no packet from them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub wayless: Vec<IpNet>,
     /// The digest of the tenants that it is known to enforce.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tenants: Option<String>,
@@ -41,7 +48,7 @@ pub struct Node {
     pub tenants_differ: bool,
     pub host_delay_ms: f64,
     pub metric_ms: Option<f64>,
-    /// As in its status. This and the rest are missing if it did not answer, or if 0.3.0 gave or relayed the answer.
+    /// As in its status. This and the rest are missing if it did not answer.
     pub config_version: Option<String>,
     /// The first 8 characters of its public key.
     pub key_start: Option<String>,
@@ -117,7 +124,6 @@ pub struct Flows {
     pub rate_mbit: f64,
     /// TCP or QUIC.
     pub elastic: bool,
-    /// Version 0.4.0 neither tells nor relays these two.
     #[serde(default)]
     pub priority: neap_core::Priority,
     #[serde(default)]
@@ -231,10 +237,12 @@ impl FleetMap {
     }
 
     /// Keeps the tunnels with any of these troubles. Nodes that gave no answer stay, as they may hide more,
-    /// and so do those that lack the fleet's tenants.
+    /// and so do those that are set up wrongly.
     pub fn keep_troubles(&mut self, troubles: &[Trouble]) {
         self.tunnels.retain(|tunnel| troubles.iter().any(|&trouble| tunnel.has(trouble)));
-        self.nodes.retain(|node| node.is_missing() || node.tenants_differ);
+        self.nodes.retain(|node| {
+            node.is_missing() || node.tenants_differ || node.duplicate_id || !node.wayless.is_empty()
+        });
     }
 
     /// Sentences that count the nodes and tunnels, and those in trouble.
@@ -245,12 +253,18 @@ impl FleetMap {
             format!("{} {}", self.tunnels.iter().filter(|it| it.has(trouble)).count(), trouble.word())
         };
         let unasked = nodes(NodeState::Reachable) > 0;
-        let tenants = match self.nodes.iter().filter(|node| node.tenants_differ).count() {
+        let count = |words, holds: fn(&Node) -> bool| match self.nodes.iter().filter(|it| holds(it)).count() {
             0 => String::new(),
-            count => format!(" Nodes not known to enforce the fleet's tenants: {count}."),
+            count => format!(" Nodes {words}: {count}."),
         };
+        let faults = [
+            count("not known to enforce the fleet's tenants", |it| it.tenants_differ),
+            count("whose id another uses too", |it| it.duplicate_id),
+            count("that announce a network without a way to it", |it| !it.wayless.is_empty()),
+        ]
+        .concat();
         format!(
-            "Nodes: {}, {} unreachable, {}. Sites: {}. Tunnel directions: {}, {}{}.{tenants}",
+            "Nodes: {}, {} unreachable, {}. Sites: {}. Tunnel directions: {}, {}{}.{faults}",
             self.nodes.len(),
             nodes(NodeState::Unreachable),
             if unasked {

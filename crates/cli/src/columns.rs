@@ -26,6 +26,10 @@ pub fn millis(ms: Option<f64>) -> String {
     or_dash(ms.map(|ms| format!("{ms:.2} ms")))
 }
 
+pub fn estimate(ms: Option<f64>) -> String {
+    or_dash(ms.map(|ms| format!("~{}", millis(Some(ms)))))
+}
+
 pub fn mbit(mbit: Option<f64>) -> String {
     or_dash(mbit.map(|mbit| format!("{mbit:.1} Mbit/s")))
 }

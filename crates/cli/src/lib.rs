@@ -10,4 +10,4 @@ pub mod map;
 mod policy;
 pub mod tables;
 
-pub use commands::{Command, apply, drain, execute};
+pub use commands::{Command, apply, drain, execute, why};

@@ -13,6 +13,8 @@ use nix::time::{ClockId, clock_gettime};
 /// Each node is a name and a site. Ids count from 1.
 fn fleet(nodes: &[(&str, &str)], tunnels: impl IntoIterator<Item = (u16, u16, Tunnel)>) -> FleetMap {
     let node = |(&(name, site), id): (&(&str, &str), u16)| Node {
+        duplicate_id: false,
+        wayless: Vec::new(),
         config_version: None,
         key_start: None,
         policy: None,

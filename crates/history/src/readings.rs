@@ -34,7 +34,7 @@ fn absorb(entry: &mut Entry, later: Entry) {
             (*lasted_s, *reading) = (lasted, reading.merge(other));
         }
         (Event::HostReading { lasted_s, reading }, Event::HostReading { reading: other, .. }) => {
-            (*lasted_s, *reading) = (lasted, reading.merge(other));
+            (*lasted_s, *reading) = (lasted, reading.merge(&other));
         }
         _ => {}
     }
@@ -59,7 +59,7 @@ impl Period {
 
     /// Whether nothing passed or was lost. If so, it gives the host's state, which must not change within a period.
     fn rest(&self) -> Option<[bool; 2]> {
-        let Event::HostReading { reading, .. } = self.host.event else { return None };
+        let Event::HostReading { reading, .. } = &self.host.event else { return None };
         (self.tunnels.is_empty() && reading.dropped == 0).then_some([reading.is_slow(), reading.drained])
     }
 
@@ -183,8 +183,14 @@ pub(crate) fn worst<'a>(readings: impl Iterator<Item = &'a Entry>) -> Vec<Entry>
                 let (trip, fullness) = (it.round_trip_ms.unwrap_or(0.0), it.fullness.unwrap_or(0.0));
                 vec![it.mbit, trip, it.excess_ms, it.loss, fullness, f64::from(it.drained)]
             }
-            Event::HostReading { reading: it, .. } => {
-                vec![it.wait_ms, it.host_delay_ms, it.dropped as f64, f64::from(it.drained)]
+            Event::HostReading { reading: ref it, .. } => {
+                vec![
+                    it.wait_ms,
+                    it.host_delay_ms,
+                    it.dropped.saturating_sub(it.refused) as f64,
+                    it.refused as f64,
+                    f64::from(it.drained),
+                ]
             }
             _ => continue,
         };

@@ -108,6 +108,8 @@ pub struct Host {
 pub struct Faults {
     /// The node's networks that the host has lost its way to.
     pub suspended: Vec<IpNet>,
+    /// Those that it announces, though it has never had a route to them.
+    pub wayless: BTreeSet<IpNet>,
     /// The configured table, if a rule for it is missing.
     pub unused_table: Option<u32>,
     /// Why nftables does not have the seal.

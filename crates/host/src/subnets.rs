@@ -371,6 +371,10 @@ impl Subnets {
         self.ways.suspended.iter().chain(&self.dead).copied().collect()
     }
 
+    pub fn wayless(&self) -> BTreeSet<IpNet> {
+        self.ways.wayless.clone()
+    }
+
     /// What the node announces. `config` is that of the last refresh.
     pub fn record(&self, config: &Config) -> Record {
         let configured = config.announce.iter().filter(|it| !self.ways.suspended.contains(it));

@@ -30,7 +30,7 @@ pub struct Ways {
     /// The networks that have been the host's own addresses.
     held: BTreeSet<IpNet>,
     pub suspended: BTreeSet<IpNet>,
-    wayless: BTreeSet<IpNet>,
+    pub wayless: BTreeSet<IpNet>,
 }
 
 impl Ways {

@@ -340,6 +340,7 @@ impl Node {
                 record.prefixes.truncate(roles.addresses.into());
             }
         }
+        self.sla.wayless.mark(&mut record, &self.host.faults.wayless);
         self.prefixes.announce(&mut self.cx, now, record);
     }
 
@@ -467,6 +468,9 @@ impl Node {
         self.records.end_turn(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
         if self.sla.tend(&self.cx, now) {
             self.review_offer();
+            if self.sla.wayless.review(&self.cx, now, &self.host.faults.wayless) {
+                self.announce_roles(now);
+            }
             let troubles = self.records.take_host_troubles();
             self.sla.update(&mut self.cx, now, &self.prefixes, &self.host.guards, troubles);
         }
@@ -598,6 +602,7 @@ impl Node {
             Errand::Entering { since_ms } => {
                 Answer::Entering(self.view().entering(now, Span::millis(since_ms.into())))
             }
+            Errand::Parallel { link } => Answer::Parallel(self.view().parallel_name(LinkId(link))),
             Errand::Distrust => Answer::Distrust(self.view().distrust()),
             Errand::Replies => Answer::Replies(self.view().replies(now)),
             Errand::Policy => Answer::PolicyStatus(self.policies.status(now, &self.peers)),

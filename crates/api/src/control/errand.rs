@@ -31,6 +31,8 @@ pub enum Errand {
     Rehearse { link: u16, mbit: f64 },
     /// Answered with the numbers of the links that a peer's name, or its neighbour's, stands for.
     Links { peer: String },
+    /// Answered with the name of this link's peer if others lead to the same node, and otherwise with `null`.
+    Parallel { link: u16 },
     /// Whose traffic this link carries, or with none given, whose the node relays. Answered with [`Senders`].
     Senders { link: Option<u16>, limit: usize },
     /// How the node's own traffic has fared in so many of the last milliseconds. Answered with [`Losses`].
@@ -115,8 +117,10 @@ pub struct Recall {
     pub traffic: Traffic,
     /// So many of the latest entries are given.
     pub limit: usize,
-    /// The asker can show readings, which 0.3.0 cannot.
+    /// The address that the question is about, if it names one. The refusals of other addresses' packets are left out.
     #[serde(default)]
+    pub address: Option<IpAddr>,
+    /// Version 0.4.1 takes a question without this for one of 0.3.0's, and adds a gap to its answer.
     pub readings: bool,
 }
 
@@ -156,8 +160,8 @@ pub struct Recalled {
     pub earlier_servers: Vec<String>,
     /// What the node cannot vouch for. Each continues a sentence that begins with its name.
     pub gaps: Vec<String>,
-    /// The worst readings of the host, and of the tunnels that the traffic went on by. 0.3.0 keeps none.
-    pub readings: Option<Vec<Entry>>,
+    /// The worst readings of the host, and of the tunnels that the traffic went on by.
+    pub readings: Vec<Entry>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

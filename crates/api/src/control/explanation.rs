@@ -25,6 +25,9 @@ pub struct Explanation {
     pub address: Option<IpAddr>,
     #[serde(default)]
     pub diverted: Option<String>,
+    /// The node announces that prefix without a route to it, and has had no answer from there.
+    #[serde(default)]
+    pub wayless: bool,
     /// Why this node's tenants refuse packets to that address, if they do.
     pub forbidden: Option<String>,
     /// Nothing if the node is unreachable.
@@ -102,6 +105,11 @@ pub struct Hop {
     /// The node at the far end.
     pub id: u16,
     pub name: String,
+    /// The sender's number for the tunnel, and its name for it if it has several to that node.
+    #[serde(default)]
+    pub link: u16,
+    #[serde(default)]
+    pub peer: Option<String>,
     /// Half the smallest recent round trip.
     pub distance_ms: Option<f64>,
     /// Estimates of the distance in this direction and the other. Nothing while half the round trip stands for both.

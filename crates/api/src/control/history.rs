@@ -246,7 +246,7 @@ impl Event {
             }
             Self::Drain { drained } => drained,
             Self::TunnelReading { reading, .. } => reading.is_trouble(),
-            Self::HostReading { reading, .. } => reading.is_trouble(),
+            Self::HostReading { ref reading, .. } => reading.is_trouble(),
             Self::HostDelay { ms } => ms > 0.0,
             Self::Down { .. } | Self::Overload { .. } | Self::Anycast { .. } | Self::HostDrops { .. } => true,
             Self::Started { .. } | Self::Stopped => true,

@@ -222,6 +222,11 @@ pub fn render(status: &Status, peers: &[Peer], sla: &[Series]) -> String {
         "Nodes that this one was sending to, and that are unreachable or have lost that network.",
         status.lost_destinations as f64,
     );
+    page.single(
+        "sla_undelivered_networks",
+        "Networks that this node sends to, and that their node announces without a way to them.",
+        status.undelivered.len() as f64,
+    );
 
     if let Some(xdp) = &status.xdp {
         let tunnels = [("out", xdp.sending), ("in", xdp.receiving)];

@@ -129,6 +129,9 @@ pub struct Status {
     /// withdrawn that traffic's network.
     #[serde(default)]
     pub lost_destinations: usize,
+    /// The networks that it sends to, and that their node announces without a way to them.
+    #[serde(default)]
+    pub undelivered: Vec<IpNet>,
     /// Other nodes whose record is known, reachable or not.
     pub known: usize,
     /// The running flows that enter the overlay here, and those of them that are on a detour.
@@ -415,6 +418,7 @@ pub enum Answer {
     Known(Vec<u16>),
     Suspects(Vec<errand::Suspect>),
     Entering(std::collections::BTreeSet<IpNet>),
+    Parallel(Option<String>),
     Distrust(errand::Distrust),
     Carried(errand::Carried),
     Underlay(errand::Underlay),

@@ -1,5 +1,9 @@
 //! The worst that a tunnel or a host showed over a stretch of time. The history keeps these whether they are bad or not.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use neap_packet::RefusedFlows;
 use serde::{Deserialize, Serialize};
 
 /// From this much added delay on, a reading counts as a trouble. Less is common on a busy host.
@@ -43,7 +47,7 @@ pub struct TunnelReading {
     pub drained: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct HostReading {
     /// The longest that packets waited to be read.
@@ -55,6 +59,12 @@ pub struct HostReading {
     /// The packets of any traffic that the host dropped, as when it could not keep up, or refused their source.
     #[serde(skip_serializing_if = "is_default")]
     pub dropped: u64,
+    /// Those of them that it refused for their addresses, which is no fault of the host's.
+    #[serde(skip_serializing_if = "is_default")]
+    pub refused: u64,
+    /// The sources and destinations of all of those, unless they are too many or not known.
+    #[serde(skip_serializing_if = "is_default")]
+    pub refused_flows: Option<BTreeSet<[IpAddr; 2]>>,
     #[serde(skip_serializing_if = "is_default")]
     pub drained: bool,
 }
@@ -91,12 +101,24 @@ impl TunnelReading {
 }
 
 impl HostReading {
-    pub fn merge(self, other: Self) -> Self {
+    pub fn merge(&self, other: &Self) -> Self {
+        let flows = |it: &Self| it.refused_flows.clone().or_else(|| (it.refused == 0).then(BTreeSet::new));
+        let flows = flows(self).zip(flows(other)).map(|(ours, theirs)| &ours | &theirs);
         Self {
             wait_ms: self.wait_ms.max(other.wait_ms),
             host_delay_ms: self.host_delay_ms.max(other.host_delay_ms),
             dropped: self.dropped.saturating_add(other.dropped),
+            refused: self.refused.saturating_add(other.refused),
+            refused_flows: flows.filter(|it| (1..=RefusedFlows::MOST).contains(&it.len())),
             drained: self.drained || other.drained,
+        }
+    }
+
+    /// Leaves out the refusals if none of them was of a packet from or to this address.
+    pub fn narrow_to(&mut self, address: IpAddr) {
+        self.refused_flows.iter_mut().for_each(|flows| flows.retain(|it| it.contains(&address)));
+        if self.refused_flows.take_if(|it| it.is_empty()).is_some() {
+            self.dropped = self.dropped.saturating_sub(std::mem::take(&mut self.refused));
         }
     }
 

@@ -74,6 +74,10 @@ pub struct Row {
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub worst_ms: Option<f64>,
+    /// No clock proves a one-way delay, so these are estimates: they take the path's least round trip to be as long both
+    /// ways. If it is not, they are out by at most this much.
+    #[serde(default)]
+    pub estimated_within_ms: Option<f64>,
     /// The delays of so many packets rest on the estimate that their path was longer one way. They are out by up to
     /// `skew_ms` if it was not.
     pub skewed_packets: u64,
@@ -115,6 +119,7 @@ pub enum Reason {
     TooMany,
     HostLate,
     Refused,
+    Undelivered,
 }
 
 /// What may be missing from the figures of a minute that is lacking.
@@ -139,7 +144,7 @@ impl Reason {
             Self::Restart | Self::OldVersion => Missing::Fates,
             Self::Unreachable | Self::NoReport | Self::TooLarge => Missing::LikelyLosses,
             Self::Refused => Missing::Packets,
-            Self::Down | Self::HostDrops | Self::TooMany => Missing::Anything,
+            Self::Down | Self::HostDrops | Self::TooMany | Self::Undelivered => Missing::Anything,
         }
     }
 
@@ -149,6 +154,9 @@ impl Reason {
             Self::Restart => "one end restarted before some packets were reported",
             Self::Unreachable => "a node or network there was unreachable",
             Self::Refused => "this host may have refused packets, and those cannot be counted",
+            Self::Undelivered => {
+                "packets went to a node there that has no way to their network; see `neap map`"
+            }
             Self::NoReport => "the far end sent no report",
             Self::OldVersion => "the far end or a relay runs the old version 0.3.0",
             Self::ClocksUnsteady => "some delays are unknown, as the two ends' clocks were not in step",

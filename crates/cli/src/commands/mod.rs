@@ -8,12 +8,13 @@ mod hosts;
 mod map;
 mod measure;
 mod sla;
+pub mod why;
 
 use std::path::PathBuf;
 
 use clap::Subcommand;
 use neap_api::control::flows::{self, Sender};
-use neap_api::control::{Explanation, Forgotten, Reloaded, Request, metrics};
+use neap_api::control::{Forgotten, Reloaded, Request, metrics};
 use neap_config::Config;
 use neap_config::policy::SigningKey;
 
@@ -146,7 +147,7 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
         Command::Status(query) => query.show(&Request::Status, |status| tables::status(&status)),
         Command::Peers(query) => query.show(&Request::Peers, |peers: Vec<_>| tables::peers(&peers)),
         Command::Routes(query) => query.show(&Request::Routes, |routes: Vec<_>| tables::routes(&routes)),
-        Command::Why { destination, sender, local, query } => why(&destination, &sender, local, &query),
+        Command::Why { destination, sender, local, query } => why::why(&destination, &sender, local, &query),
         Command::Flows { destination, sender, tunnel, class, tenant, limit, query } => {
             let request = Request::Flows(flows::Query {
                 destination,
@@ -164,8 +165,7 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
         Command::Measure(args) => measure::measure(&args),
         Command::Metrics(socket) => {
             let (status, peers) = (socket.ask(&Request::Status)?, socket.ask::<Vec<_>>(&Request::Peers)?);
-            // A daemon of version 0.3.0 has none of these.
-            let sla: Vec<_> = socket.ask(&Request::SlaSeries).unwrap_or_default();
+            let sla: Vec<_> = socket.ask(&Request::SlaSeries)?;
             print(&metrics::render(&status, &peers, &sla))
         }
         Command::Reload { socket_of, mut query } => {
@@ -204,18 +204,4 @@ fn forgotten(Forgotten { prefixes, listed, shared }: Forgotten) -> String {
     let lines =
         fates.iter().flat_map(|(prefixes, fate)| prefixes.iter().map(move |it| format!("\n{it} {fate}")));
     lines.fold(head.into(), |all, line| all + &line)
-}
-
-/// What the node knows itself is shown at once, while the path is being asked for.
-fn why(destination: &str, sender: &Sender, local: bool, query: &Query) -> anyhow::Result<()> {
-    let request = |local| Request::Why { destination: destination.into(), local, sender: sender.clone() };
-    if query.json || local {
-        return query.show(&request(local), |why| tables::why(&why));
-    }
-    let known: Explanation = query.socket.ask(&request(true))?;
-    print(&tables::why(&known))?;
-    if known.paths.is_empty() {
-        return Ok(());
-    }
-    query.show(&request(false), |why| format!("\n{}", tables::paths(&why)))
 }

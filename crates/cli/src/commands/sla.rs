@@ -28,7 +28,7 @@ pub fn sla(Args { destination, since, until, query }: Args) -> anyhow::Result<()
     })
 }
 
-/// The figures that begin a history. There are none from a daemon of version 0.3.0, or for a span that it refuses.
+/// The figures that begin a history. There are none for a span that the daemon refuses.
 pub(super) fn for_history(socket: &Socket, query: &control::history::Query) -> Option<sla::Sla> {
     let query = sla::Query { destination: query.destination.clone(), since: query.since, until: query.until };
     control::ask(&socket.socket, &Request::Sla(query), DISK_TIMEOUT).ok()

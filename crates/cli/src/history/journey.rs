@@ -1,6 +1,7 @@
 //! Follows traffic to a destination and back as it went at the time, and gathers what each node on the way remembers.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::Path;
 
 use ipnet::IpNet;
@@ -14,7 +15,6 @@ use serde::{Deserialize, Serialize};
 /// Enough for the longest path each way. A long time may have seen more paths than that.
 const MOST_QUESTIONS: usize = 256;
 const MOST_GATEWAYS: usize = 8;
-const KEEPS_NO_READINGS: &str = "runs 0.3.0, which keeps no readings, and so misses brief delays, slight loss and tunnels that bulk fills";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Journey {
@@ -54,6 +54,7 @@ struct Visit {
 struct Walk<'a> {
     socket: &'a Path,
     query: &'a Query,
+    address: Option<IpAddr>,
     /// This one first.
     nodes: &'a [Named],
     /// The names of the nodes at which the traffic entered and left the overlay.
@@ -73,11 +74,12 @@ pub fn follow(
 ) -> Result<Journey, control::Error> {
     let dest = today.map_or(dest, |it| &it.name);
     let prefix = today.and_then(|it| IpNet::new(it.address?, it.prefix?.prefix_len()).ok());
+    let address = today.and_then(|it| it.address);
     let me: Status = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
     let routes: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
     let others = routes.iter().map(|it| Named { id: it.id, name: it.name.clone() });
     let nodes = Vec::from_iter([Named { id: me.id, name: me.name.clone() }].into_iter().chain(others));
-    let mut walk = Walk::new(socket, query, &nodes);
+    let mut walk = Walk::new(socket, query, address, &nodes);
     walk.ends.push(me.name.clone());
     let first = prefix.map_or(Traffic::Leaving, Traffic::ToPrefix);
     let first = Visit { node: me.name.clone(), way: Direction::Out, traffic: first, former: false };
@@ -96,7 +98,8 @@ pub fn follow(
         let near_ways = other_gateways(&routes, &me.prefixes, &ends).into_iter().map(|it| (it, &all_far[..]));
         let mut ways = far_fellows.into_iter().map(|it| (it, &near[..])).chain(near_ways);
         for (gateway, ends) in ways.by_ref().take(MOST_GATEWAYS) {
-            let other = Walk::new(socket, query, &nodes).between(std::slice::from_ref(&gateway), ends);
+            let other =
+                Walk::new(socket, query, address, &nodes).between(std::slice::from_ref(&gateway), ends);
             journey.gaps.extend(doubt_about(&gateway, &other));
         }
         journey.gaps.extend(
@@ -136,9 +139,9 @@ fn doubt_about(gateway: &str, way: &Journey) -> Option<String> {
 }
 
 impl<'a> Walk<'a> {
-    fn new(socket: &'a Path, query: &'a Query, nodes: &'a [Named]) -> Self {
+    fn new(socket: &'a Path, query: &'a Query, address: Option<IpAddr>, nodes: &'a [Named]) -> Self {
         let (ends, visited, pending, journey) = Default::default();
-        Self { socket, query, nodes, ends, visited, pending, journey }
+        Self { socket, query, address, nodes, ends, visited, pending, journey }
     }
 
     /// Follows the traffic from each of the `near` nodes to each of the `far` ones, and back.
@@ -183,6 +186,7 @@ impl<'a> Walk<'a> {
             now: Timestamp::now(),
             traffic: visit.traffic.clone(),
             limit,
+            address: self.address,
             readings: true,
         };
         control::ask_node(self.socket, Some(id), Errand::Recall(recall))
@@ -236,13 +240,12 @@ impl<'a> Walk<'a> {
 
     fn note(&mut self, visit: &Visit, at: Named, recalled: &Recalled) {
         if !visit.former {
-            let unread = recalled.readings.is_none().then_some(KEEPS_NO_READINGS);
             let cut_off = (recalled.earlier > 0).then_some("has earlier entries too; narrow the time");
-            let gaps = recalled.gaps.iter().map(String::as_str).chain(unread).chain(cut_off);
+            let gaps = recalled.gaps.iter().map(String::as_str).chain(cut_off);
             self.journey.gaps.extend(gaps.map(|gap| format!("{} {gap}.", at.name)));
         }
         let standing = recalled.standing.iter().map(|it| (it, true));
-        let readings = recalled.readings.iter().flatten().filter(|_| !visit.former);
+        let readings = recalled.readings.iter().filter(|_| !visit.former);
         for (entry, standing) in standing.chain(recalled.entries.iter().chain(readings).map(|it| (it, false)))
         {
             // Both ways pass through the hosts at the ends, and a drain there spares the node's own traffic.
@@ -271,23 +274,5 @@ impl<'a> Walk<'a> {
                 None => list.push(Sighting { at: at.clone(), way, standing, trouble, entry }),
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_node_that_keeps_no_readings_gives_no_all_clear() {
-        let gaps = |answer: &str| {
-            let query = Query::default();
-            let mut walk = Walk::new(Path::new(""), &query, &[]);
-            let visit =
-                Visit { node: "b".into(), way: Direction::Out, traffic: Traffic::Leaving, former: false };
-            walk.note(&visit, Named { id: 2, name: "b".into() }, &serde_json::from_str(answer).unwrap());
-            walk.journey.gaps.len()
-        };
-        assert_eq!([r#"{"gaps":[]}"#, r#"{"gaps":[],"readings":[]}"#].map(gaps), [1, 0]);
     }
 }

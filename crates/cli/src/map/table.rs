@@ -2,7 +2,8 @@
 
 use neap_api::map::{FleetMap, Node, NodeState, Trouble, Tunnel};
 
-use crate::columns::{mbit, millis, or_dash, table};
+use crate::check::list;
+use crate::columns::{estimate, mbit, millis, or_dash, table};
 
 pub(super) const NODE_HEADINGS: [&str; 7] = ["NODE", ">ID", "SITE", ">METRIC", "CONFIG", ">POLICY", "STATE"];
 pub(super) const TUNNEL_HEADINGS: [&str; 10] =
@@ -15,8 +16,12 @@ pub(super) fn node_row(node: &Node) -> [String; 7] {
         NodeState::NotAnswering => "not answering",
         NodeState::Unreachable => "unreachable",
     };
+    let wayless =
+        format!("no way to {}", list(&Vec::from_iter(node.wayless.iter().map(ToString::to_string))));
     let notes = [
         (true, state),
+        (node.duplicate_id, "duplicate id"),
+        (!node.wayless.is_empty(), &wayless),
         (node.drained, "drained"),
         (node.never_transit, "never transit"),
         (node.host_delay_ms > 0.0, "slow host"),
@@ -51,7 +56,7 @@ pub(super) fn tunnel_row(it: &Tunnel) -> [String; 10] {
         it.from.clone(),
         it.far_end(),
         millis(it.delay_ms),
-        or_dash(it.out_ms.map(|ms| format!("~{}", millis(Some(ms))))),
+        estimate(it.out_ms),
         millis(it.queue_ms),
         or_dash(it.lost().map(|loss| format!("{:.1}%", loss * 100.0))),
         mbit(it.load_mbit),
@@ -61,7 +66,7 @@ pub(super) fn tunnel_row(it: &Tunnel) -> [String; 10] {
     ]
 }
 
-fn words(notes: impl IntoIterator<Item = (bool, &'static str)>) -> String {
+fn words<'a>(notes: impl IntoIterator<Item = (bool, &'a str)>) -> String {
     notes.into_iter().filter_map(|(holds, word)| holds.then_some(word)).collect::<Vec<_>>().join(", ")
 }
 

@@ -110,8 +110,13 @@ fn worst<'a>(readings: impl Iterator<Item = (Option<&'a str>, &'a str, &'a Entry
         let (.., tunnel, host) = &mut rows[place];
         match entry.event {
             Event::TunnelReading { reading, .. } => *tunnel = tunnel.merge(reading),
-            Event::HostReading { reading, .. } => {
-                *host = HostReading { dropped: host.dropped.max(reading.dropped), ..host.merge(reading) };
+            Event::HostReading { ref reading, .. } => {
+                let failed = |it: &HostReading| it.dropped.saturating_sub(it.refused);
+                *host = HostReading {
+                    dropped: failed(host).max(failed(reading)),
+                    refused: 0,
+                    ..host.merge(reading)
+                };
             }
             _ => {}
         }
@@ -239,11 +244,15 @@ fn event(event: &Event, dest: &str) -> String {
             ];
             within(lasted_s, troubles)
         }
-        &Event::HostReading { lasted_s, reading: it } => {
+        &Event::HostReading { lasted_s, reading: ref it } => {
+            let failed = it.dropped.saturating_sub(it.refused);
+            let flows = it.refused_flows.iter().flatten().take(1);
+            let example = String::from_iter(flows.map(|[from, to]| format!(", as from {from} to {to}")));
             let wait = millis(Some(it.wait_ms.max(it.host_delay_ms)));
             let troubles = [
                 (it.is_slow(), format!("packets waited up to {wait} for a processor")),
-                (it.dropped > 0, format!("packets dropped: {} or more", it.dropped)),
+                (failed > 0, format!("packets dropped: {failed} or more")),
+                (it.refused > 0, format!("packets refused for their addresses: {}{example}", it.refused)),
                 (it.drained, "drained".into()),
             ];
             within(lasted_s, troubles)

@@ -20,7 +20,7 @@ use neap_core::{Condition, Standing};
 pub use self::flows::flows;
 pub use self::history::{history, journey};
 pub use self::sla::sla;
-use crate::columns::{age, host_delay, joined, mbit, millis, or_dash, table};
+use crate::columns::{age, estimate, host_delay, joined, mbit, millis, or_dash, table};
 
 fn counter_row((name, total): (String, u64)) -> [String; 3] {
     let unit = Counters::unit(&name).map(|unit| format!("{unit}; each may have held many packets"));
@@ -210,10 +210,6 @@ pub fn peers(peers: &[Peer]) -> String {
     table(headings, peers.iter().map(row)) + estimates_note(peers.iter().map(|peer| peer.out_ms))
 }
 
-fn estimate(ms: Option<f64>) -> String {
-    or_dash(ms.map(|ms| format!("~{}", millis(Some(ms)))))
-}
-
 fn estimates_note(mut figures: impl Iterator<Item = Option<f64>>) -> &'static str {
     if figures.any(|ms| ms.is_some()) {
         "\n\n~ is an estimate: OUT plus BACK is measured, but not its split. Paths to one node still compare exactly."
@@ -289,6 +285,10 @@ pub fn why(why: &Explanation) -> String {
     if let Some(prefix) = why.prefix {
         opening += &format!(" It announces {prefix}.");
     }
+    if why.wayless {
+        opening += "\nBut its host has no route there, and nothing has answered. Unless it translates the address, the \
+                    packets are lost after they arrive.";
+    }
     if let Some((address, what)) = why.address.zip(why.diverted.as_ref()) {
         opening += &format!(
             "\nBut this host's own traffic for {address} does not go there: the kernel {}. See `ip route get {address}`.",
@@ -357,7 +357,7 @@ fn path(path: &TracedPath, why: &Explanation) -> String {
             notes.iter().filter(|note| note.0).map(|note| note.1).chain(slow.as_deref()).collect();
         [
             number.to_string(),
-            hop.name.clone(),
+            hop.peer.as_ref().map_or_else(|| hop.name.clone(), |peer| format!("{} ({peer})", hop.name)),
             millis(hop.distance_ms),
             estimate(hop.out_ms),
             estimate(hop.back_ms),
@@ -372,7 +372,7 @@ fn path(path: &TracedPath, why: &Explanation) -> String {
         path.hops.iter().zip(1..).map(row),
     );
     let rest = match path.hops.last() {
-        None => "A node along it did not answer in time, or is yet to be upgraded.".into(),
+        None => "A node along it did not answer in time.".into(),
         Some(last) if last.id == why.id => hops,
         Some(last) => format!("{hops}\n{} knows no way on.", Plain(&last.name)),
     };

@@ -34,7 +34,7 @@ fn way(route: &RouteRepair) -> String {
         Some(NoSecondPath::NoneFound) if route.sends_copies => "no other is fast enough and has room",
         Some(NoSecondPath::NoneFound) => "no path takes them",
         None if route.second_path.is_empty() => "no flow is running",
-        None if !route.sends_copies => "the far end has not answered, as when a relay runs 0.3.0",
+        None if !route.sends_copies => "the far end has not answered",
         None if route.loses_copies => return format!("lost: {} drops them", text::path(&route.second_path)),
         None if route.shared_relays.is_empty() => return format!("by {}", text::path(&route.second_path)),
         None => {

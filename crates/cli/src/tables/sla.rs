@@ -5,7 +5,7 @@ use jiff::tz::TimeZone;
 use neap_api::control::sla::{Lacking, Row, Sla};
 use neap_api::text::Plain;
 
-use crate::columns::{millis, or_dash, table};
+use crate::columns::{estimate, or_dash, table};
 
 const LISTED_LACKING: usize = 20;
 
@@ -51,9 +51,9 @@ fn figures(rows: &[Row]) -> String {
             row.site.clone(),
             row.class.clone(),
             row.packets.to_string(),
-            millis(row.p50_ms),
-            millis(row.p99_ms),
-            millis(row.worst_ms),
+            estimate(row.p50_ms),
+            estimate(row.p99_ms),
+            estimate(row.worst_ms),
             loss(row, row.loss_before_repair, row.lost_before_repair),
             loss(row, row.loss, row.lost),
             gap(row),
@@ -75,6 +75,9 @@ pub fn sla(sla: &Sla, zone: &TimeZone) -> String {
             figures(rows)
         ),
     }];
+    if sla.rows.iter().any(|it| it.estimated_within_ms.is_some()) {
+        lines.push("~ An estimate, which takes the empty path to be as long one way as the other.".into());
+    }
     for Row { site, class, skewed_packets, skew_ms, .. } in sla.rows.iter().filter(|it| it.skewed_packets > 0)
     {
         lines.push(format!(

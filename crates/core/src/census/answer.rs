@@ -91,11 +91,12 @@ pub(crate) fn flow_groups(flows: &[Flow]) -> Vec<FlowGroup> {
 }
 
 pub(super) fn parts(facts: &NodeFacts) -> Vec<NodeFacts> {
-    let NodeFacts { drained, never_transit, host_delay, versions, .. } = *facts;
+    let NodeFacts { drained, never_transit, has_duplicate, host_delay, versions, .. } = *facts;
     let mut parts = vec![NodeFacts {
         site: facts.site.clone(),
         drained,
         never_transit,
+        has_duplicate,
         host_delay,
         versions,
         ..NodeFacts::default()

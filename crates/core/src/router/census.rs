@@ -36,6 +36,7 @@ impl Router {
             site: self.census.names.site.clone(),
             drained: self.drained,
             never_transit: self.vector.never_transit,
+            has_duplicate: self.vector.has_duplicate(now),
             host_delay: self.host_delay.charge(),
             versions: self.census.versions,
             tunnels: self

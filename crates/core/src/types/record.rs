@@ -24,6 +24,12 @@ pub struct Record {
 }
 
 impl Record {
+    /// See [`Roles::wayless`].
+    pub fn wayless(&self) -> &[IpNet] {
+        let count = self.roles.map_or(0, |it| it.wayless.into());
+        &self.prefixes[self.prefixes.len().saturating_sub(count)..]
+    }
+
     /// Whether a prefix that the record leaves out may be one that its node has lost its way to, and so is not withdrawn.
     pub fn may_have_lost(&self, prefix: IpNet) -> bool {
         self.roles.is_some_and(|roles| roles.suspended && roles.lost.is_none_or(|lost| lost.may_have(prefix)))
@@ -41,6 +47,8 @@ pub struct Roles {
     pub lost: Option<PrefixDigest>,
     /// The node is drained or stopping, so a prefix that another node announces too should go there.
     pub drained: bool,
+    /// How many of the prefixes, from the last backwards, are networks that the node has no known way to deliver to.
+    pub wayless: u16,
     /// How many of its tunnels the node has drained. When that falls, senders go back to the gateways that they had left.
     pub drained_tunnels: u8,
     /// It is stopping, and may be back in a moment. A node that has only just been drained does not say so.

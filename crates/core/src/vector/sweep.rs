@@ -103,6 +103,11 @@ impl Vector {
         }
     }
 
+    /// The alarm is raised again and again for as long as the other node is there.
+    pub fn has_duplicate(&self, now: Time) -> bool {
+        self.counters.duplicate_id_alarms > 0 && now - self.sweep.next_alarm < ALARM_EVERY
+    }
+
     pub fn raise_duplicate_alarm(&mut self, now: Time) {
         if now >= self.sweep.next_alarm {
             self.sweep.next_alarm = now + ALARM_EVERY;

@@ -46,6 +46,8 @@ pub struct NodeFacts {
     pub site: String,
     pub drained: bool,
     pub never_transit: bool,
+    /// Another node has lately been found to use its id.
+    pub has_duplicate: bool,
     pub host_delay: Span,
     pub tunnels: Vec<TunnelFacts>,
     pub flows: Vec<FlowGroup>,
@@ -295,7 +297,10 @@ impl Census {
             CensusBody::Answer { part, last, facts } => {
                 let class = |it: &FlowGroup| it.priority.bits() << 1 | u8::from(it.protected);
                 let has_classes = facts.flows.iter().any(|it| class(it) != 0);
-                put_flags(out, [true, *last, facts.drained, facts.never_transit, has_classes]);
+                put_flags(
+                    out,
+                    [true, *last, facts.drained, facts.never_transit, has_classes, facts.has_duplicate],
+                );
                 out.varint(*part);
                 put_name(out, &facts.site);
                 put_span(out, facts.host_delay);
@@ -327,19 +332,20 @@ impl Census {
             }
             Ok::<_, Malformed>(groups)
         };
-        let body = match flags::<5>(reader)? {
+        let body = match flags::<6>(reader)? {
             [false, ..] if is_errand => CensusBody::Request(bytes(reader)?),
             [true, last, ..] if is_errand => {
                 CensusBody::Reply { part: reader.varint()?, last, bytes: bytes(reader)? }
             }
             [false, flows, ..] => CensusBody::Question { flows },
-            [true, last, drained, never_transit, has_classes] => CensusBody::Answer {
+            [true, last, drained, never_transit, has_classes, has_duplicate] => CensusBody::Answer {
                 part: reader.varint()?,
                 last,
                 facts: NodeFacts {
                     site: name(reader)?,
                     drained,
                     never_transit,
+                    has_duplicate,
                     host_delay: span(reader)?,
                     tunnels: list(reader, TunnelFacts::decode)?,
                     flows: groups(reader, has_classes)?,

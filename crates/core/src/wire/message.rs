@@ -219,6 +219,7 @@ impl RecordPart {
     const SITE: u8 = 2;
     const TENANTS: u8 = 8;
     const DRAINED_TUNNELS: u8 = 12;
+    const WAYLESS: u8 = 13;
 
     /// Adds the record's next part.
     pub(crate) fn append(&mut self, part: Self) {
@@ -239,8 +240,16 @@ impl RecordPart {
         out.varint(self.total);
         out.varint(self.prefixes.len() as u64);
         self.prefixes.iter().for_each(|&prefix| put_prefix(out, prefix));
-        if let Some(Roles { addresses, suspended, lost, drained, drained_tunnels, stopping, tenants }) =
-            self.roles
+        if let Some(Roles {
+            addresses,
+            suspended,
+            lost,
+            drained,
+            drained_tunnels,
+            wayless,
+            stopping,
+            tenants,
+        }) = self.roles
         {
             out.item(Self::ROLES, |out| {
                 out.varint(u32::from(addresses) << 1 | u32::from(suspended));
@@ -249,6 +258,9 @@ impl RecordPart {
                 out.extend(lost.into_iter().flat_map(|digest| digest.0));
             });
             tenants.into_iter().for_each(|digest| out.item(Self::TENANTS, |out| out.u64(digest)));
+            if wayless > 0 {
+                out.item(Self::WAYLESS, |out| out.varint(wayless));
+            }
             if drained_tunnels > 0 {
                 out.item(Self::DRAINED_TUNNELS, |out| out.push(drained_tunnels));
             }
@@ -292,7 +304,9 @@ impl RecordPart {
                 roles.tenants = Some(item.u64()?);
             } else if let (Self::DRAINED_TUNNELS, Some(roles)) = (kind, &mut roles) {
                 roles.drained_tunnels = item.u8()?;
-            } else if ![Self::TENANTS, Self::DRAINED_TUNNELS].contains(&kind)
+            } else if let (Self::WAYLESS, Some(roles)) = (kind, &mut roles) {
+                roles.wayless = item.varint()?;
+            } else if ![Self::TENANTS, Self::DRAINED_TUNNELS, Self::WAYLESS].contains(&kind)
                 && unknown.len() + item.0.len() + 3 <= Self::MOST_UNKNOWN
             {
                 unknown.item(kind, |out| out.extend_from_slice(item.0));

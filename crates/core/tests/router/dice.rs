@@ -376,6 +376,7 @@ impl Dice {
     /// It fits a segment.
     pub fn census(&mut self) -> Census {
         let facts = self.maybe(|it| NodeFacts {
+            has_duplicate: it.below(2) == 1,
             site: "s".repeat(it.up_to(MAX_NAME as u64) as usize),
             drained: it.flag(),
             never_transit: it.flag(),

@@ -145,6 +145,7 @@ fn facts() -> NodeFacts {
         rate: 4.0,
     }];
     NodeFacts {
+        has_duplicate: false,
         site: "ab".into(),
         drained: true,
         never_transit: true,
@@ -526,6 +527,7 @@ fn the_longest_messages_fit_a_segment() {
             lost: Some(neap_core::PrefixDigest([0xff; 32])),
             drained: true,
             drained_tunnels: u8::MAX,
+            wayless: u16::MAX,
             stopping: true,
             tenants: Some(u64::MAX),
         }),

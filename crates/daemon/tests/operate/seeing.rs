@@ -140,3 +140,27 @@ fn promtool_accepts_the_metrics_the_alerts_and_the_dashboards_queries() {
     std::fs::write(world.path(1, "rules"), serde_json::json!({"groups": groups}).to_string()).unwrap();
     world.run(1, &format!("promtool check rules --lint=none {:?}", world.path(1, "rules")));
 }
+
+#[test]
+fn a_network_that_its_node_has_no_way_to_shows_everywhere_unless_it_is_translated() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.keep_state(1);
+        world.configure(2, "announce = ['10.60.0.0/24', '10.61.0.0/24']");
+        world.run(2, "nft 'add table ip t; add chain ip t c { type nat hook prerouting priority 0; }'");
+        world.run(2, "nft add rule ip t c ip daddr 10.61.0.0/24 dnat to 10.9.0.2");
+    });
+    let _pings =
+        [60, 61].map(|it| world.spawn(1, &format!("while :; do ping -q -i 0.2 10.{it}.0.1; sleep 1; done")));
+    world.until("the alert has its cause", || {
+        world.neap(1, "metrics").contains("neap_sla_undelivered_networks 1")
+    });
+    assert_eq!(world.status(1).unwrap().undelivered, ["10.60.0.0/24".parse().unwrap()]);
+    assert!(world.neap(1, "map").contains("no way to 10.60.0.0/24\n"));
+    assert_eq!(["10.60.0.1", "10.61.0.1"].map(|it| why(&world, 1, it).wayless), [true, false]);
+    world.until("the figures are not clean", || world.neap(1, "sla").contains("has no way to their network"));
+
+    world.run(2, "ip address add 10.60.0.1/24 dev lo");
+    world.until("all is well", || world.status(1).unwrap().undelivered.is_empty());
+    assert!(!world.neap(1, "map").contains("no way"));
+}

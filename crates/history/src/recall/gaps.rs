@@ -152,7 +152,5 @@ pub(super) fn unwatched(readings: &[Entry], question: &Recall) -> Option<String>
     let spans = crate::readings::unwatched(readings, [question.since.unwrap_or(ends), ends]);
     let (from, to) = (utc(spans.first()?[0]), utc(spans.last()?[1]));
     let time = if spans.len() == 1 { "the time" } else { "parts of the time" };
-    Some(format!(
-        "has no readings for {time} from {from} to {to}: it was down or ran 0.3.0, or they are no longer kept"
-    ))
+    Some(format!("has no readings for {time} from {from} to {to}: it was down, or they are no longer kept"))
 }

@@ -163,7 +163,12 @@ pub(super) fn recall(
     let behind = behind(question, present);
     let times = entries.iter_mut().map(|it| &mut it.time).chain([&mut whole_from]);
     times.for_each(|time| *time = time.checked_add(behind).unwrap_or(*time));
-    let (readings, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|it| it.event.is_reading());
+    let (mut readings, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|it| it.event.is_reading());
+    for entry in &mut readings {
+        if let (Event::HostReading { reading, .. }, Some(address)) = (&mut entry.event, question.address) {
+            reading.narrow_to(address);
+        }
+    }
     let since = question.since.unwrap_or(Timestamp::MIN);
     let (before, rest) = entries.split_at(entries.partition_point(|it| it.time < since));
     let (during, after) =
@@ -202,11 +207,6 @@ pub(super) fn recall(
         gaps.extend(unwatched);
         worst(readings.iter().filter(|it| it.tunnel.is_none() || is_crossed(it)))
     });
-    if !question.readings && readings.iter().flatten().any(|it| it.event.is_trouble()) {
-        gaps.push(
-            "has readings of a trouble, which 0.3.0 cannot show; ask on a node of a later release".into(),
-        );
-    }
     Recalled {
         entries: during[earlier..].iter().copied().cloned().collect(),
         earlier,
@@ -216,7 +216,7 @@ pub(super) fn recall(
         servers: parts.servers(),
         earlier_servers: parts.earlier_servers(&present.keepers),
         gaps,
-        readings: Some(readings.unwrap_or_default()),
+        readings: readings.unwrap_or_default(),
         standing,
     }
 }
@@ -260,8 +260,15 @@ mod tests {
     /// The next hops, and the times of the standing entries and of the others.
     fn told(entries: Vec<Entry>, since: i64, until: i64, clock_ahead: i64) -> (String, Vec<i64>, Vec<i64>) {
         let (since, until) = (Some(at(since)), Some(at(until)));
-        let question =
-            Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10, readings: true };
+        let question = Recall {
+            since,
+            until,
+            now: at(1000),
+            traffic: Traffic::Passing(9),
+            limit: 10,
+            address: None,
+            readings: true,
+        };
         let present = Present { time: at(1000 + clock_ahead), next_hop: by("c"), ..Present::default() };
         let Recalled { next_hops, standing, entries, .. } = recall(entries, at(0), &question, &present);
         let [standing, entries] =
@@ -306,8 +313,15 @@ mod tests {
         let mut entries = [&[start(0), watched], &history()[..], more].concat();
         entries.sort_by_key(|it| it.time);
         let (since, until) = (Some(at(110)), Some(at(120)));
-        let question =
-            Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10, readings: true };
+        let question = Recall {
+            since,
+            until,
+            now: at(1000),
+            traffic: Traffic::Passing(9),
+            limit: 10,
+            address: None,
+            readings: true,
+        };
         let present = Present { time: at(1000), next_hop: by("c"), ..Present::default() };
         recall(entries, at(whole_from), &question, &present)
     }
@@ -365,7 +379,7 @@ mod tests {
             entry(112, Some(tunnel), Event::TunnelReading { lasted_s: 5.0, reading })
         };
         let slow = host_reading(111, 5.0, HostReading { host_delay_ms: 20.0, ..HostReading::default() });
-        let readings = asked(&[slow.clone(), lossy("b"), lossy("c")], 100).readings.unwrap();
+        let readings = asked(&[slow.clone(), lossy("b"), lossy("c")], 100).readings;
         assert_eq!(
             Vec::from_iter(readings.into_iter().filter(|it| it.event.is_trouble())),
             [slow, lossy("b")]
@@ -373,22 +387,37 @@ mod tests {
     }
 
     #[test]
-    fn a_time_without_readings_is_a_gap_and_so_is_a_trouble_that_the_asker_cannot_show() {
-        let gaps = |readings: &[Entry], shows_readings| {
+    fn a_time_without_readings_is_a_gap() {
+        let gaps = |readings: &[Entry]| {
             let (since, until, traffic) = (Some(at(110)), Some(at(120)), Traffic::Leaving);
             let question =
-                Recall { since, until, now: at(1000), traffic, limit: 9, readings: shows_readings };
+                Recall { since, until, now: at(1000), traffic, limit: 9, address: None, readings: true };
             let present = Present { time: at(1000), ..Present::default() };
             recall(readings.into(), at(0), &question, &present).gaps.concat()
         };
         let calm = |second, lasted_s| host_reading(second, lasted_s, HostReading::default());
-        assert_eq!(gaps(&[calm(105, 10.0), calm(115, 10.0)], false), "");
-        assert!(gaps(&[], true).contains("from 1970-01-01 00:01:50 UTC to 1970-01-01 00:02:00 UTC"));
-        assert!(
-            gaps(&[calm(105, 7.0), calm(115, 10.0)], true).contains("00:01:52 UTC to 1970-01-01 00:01:55")
-        );
-        let dropping = [host_reading(100, 30.0, HostReading { dropped: 1, ..HostReading::default() })];
-        assert_eq!([true, false].map(|it| gaps(&dropping, it).contains("cannot show")), [false, true]);
+        assert_eq!(gaps(&[calm(105, 10.0), calm(115, 10.0)]), "");
+        assert!(gaps(&[]).contains("from 1970-01-01 00:01:50 UTC to 1970-01-01 00:02:00 UTC"));
+        assert!(gaps(&[calm(105, 7.0), calm(115, 10.0)]).contains("00:01:52 UTC to 1970-01-01 00:01:55"));
+    }
+
+    #[test]
+    fn a_refusal_is_a_trouble_only_for_the_addresses_that_it_may_have_hit() {
+        let flow = ["10.2.1.1", "10.9.0.2"].map(|it| it.parse().unwrap());
+        let is_trouble = |refused_flows: Option<BTreeSet<_>>, dropped, address: Option<&str>| {
+            let (since, until, address) =
+                (Some(at(110)), Some(at(120)), address.map(|it| it.parse().unwrap()));
+            let question = Recall { since, until, now: at(1000), address, ..Recall::default() };
+            let reading = HostReading { dropped, refused: 9, refused_flows, ..HostReading::default() };
+            let reading = HostReading::default().merge(&reading);
+            let present = Present { time: at(1000), ..Present::default() };
+            let Recalled { readings, .. } =
+                recall(vec![host_reading(105, 20.0, reading)], at(0), &question, &present);
+            readings.iter().any(|it| it.event.is_trouble())
+        };
+        let asked = [Some("10.1.2.1"), Some("10.2.1.1"), Some("10.9.0.2"), None];
+        assert_eq!(asked.map(|it| is_trouble(Some([flow].into()), 9, it)), [false, true, true, true]);
+        assert!(is_trouble(Some([flow].into()), 10, asked[0]) && is_trouble(None, 9, asked[0]));
     }
 
     #[test]

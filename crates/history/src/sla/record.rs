@@ -74,6 +74,12 @@ fn parse(bytes: &[u8]) -> Option<(Record, &[u8])> {
     let body = Some(body).filter(|it| crc32fast::hash(it) == u32::from_le_bytes(checksum))?;
     let body = decompress_to_vec_with_limit(body, MOST_INFLATED).ok()?;
     let (mut record, mut lists) = postcard::take_from_bytes::<Record>(&body).ok()?;
+    // Version 0.4.0, whose frames end here, did not count the packets that a restart left without a report.
+    for site in record.totals.sites.values_mut().filter(|_| lists.is_empty()) {
+        if let Some(minutes) = site.lacking.get(&Reason::Restart).cloned() {
+            site.lacking.entry(Reason::Refused).or_default().merge(&minutes);
+        }
+    }
     let fields: [fn(&mut Figures) -> &mut u64; 2] =
         [|it| &mut it.possible_gap_ms, |it| &mut it.busiest_minute];
     for field in fields {

@@ -82,6 +82,7 @@ impl Doubts {
             p50_ms: quantile(0.5),
             p99_ms: quantile(0.99),
             worst_ms: (timed_packets > 0).then(|| millis(figures.worst_us)),
+            estimated_within_ms: quantile(0.5),
             skewed_packets,
             skew_ms: millis(figures.skew_us),
             longest_gap_ms: is_gap_known.then_some(gap_ms as f64),

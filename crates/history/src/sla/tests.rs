@@ -234,8 +234,7 @@ fn a_minute_without_a_daemon_makes_the_loss_of_an_hour_unknown_and_not_that_of_t
 
 /// 0.4.0 marked such a minute, and did not count the packets that had no report.
 #[test]
-#[should_panic(expected = "known issue: the packets before a restart of 0.4.0 pass for counted")]
-fn a_minute_in_which_the_last_release_restarted_proves_no_loss() {
+fn a_minute_in_which_version_0_4_0_restarted_proves_no_loss() {
     let dir = tempfile::tempdir().unwrap();
     let store = open(dir.path());
     run(&store, 0..9);
@@ -247,9 +246,5 @@ fn a_minute_in_which_the_last_release_restarted_proves_no_loss() {
     fs::write(store.files.as_ref().unwrap().minutes(HOUR), frame).unwrap();
     let Sla { rows, lacking, .. } = ask(&store, 7..8);
     assert_eq!((rows[0].packets, lacking[0].reason), (100, Reason::Restart));
-    assert_ne!(
-        rows[0].most_loss,
-        Some(0.0),
-        "known issue: the packets before a restart of 0.4.0 pass for counted"
-    );
+    assert_ne!(rows[0].most_loss, Some(0.0));
 }

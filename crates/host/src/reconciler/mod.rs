@@ -308,6 +308,7 @@ impl Reconciler {
                 &self.routes,
             )?;
             self.faults.suspended = self.subnets.suspended();
+            self.faults.wayless = self.subnets.wayless();
             self.stale.rules |= self.steering.rules.set_lost(&self.config, &self.faults.suspended);
             (self.stale.host, self.stale.fence) = (true, true);
             self.subnets.remember(&mut self.memory);

@@ -155,7 +155,8 @@ impl View<'_> {
     /// An exit or an anycast node goes on answering its clients, and the host's own traffic needs no router.
     pub fn entering(&self, now: Time, within: Span) -> BTreeSet<IpNet> {
         let prefix_of = longest_match(self.prefixes.directory().prefixes(self.cx.config.id));
-        let sources = self.cx.plane.traffic.sources_since(now, Time(now.0.saturating_sub(within.0)));
+        let flows = self.cx.plane.traffic.flows_within(now, within);
+        let sources = BTreeSet::from_iter(flows.into_iter().map(|(_, [source, _])| source));
         let others = &sources - &self.prefixes.host_addresses().collect();
         let networks = others.into_iter().filter_map(prefix_of);
         networks.filter(|&it| !is_default(it) && it.prefix_len() < it.max_prefix_len()).collect()

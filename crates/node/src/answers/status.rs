@@ -115,6 +115,7 @@ impl View<'_> {
             known: self.known_nodes(),
             flows: flows.len(),
             lost_destinations: self.sla.far_ends.unreachable(now).count(),
+            undelivered: self.sla.wayless.undelivered().map(|it| it.1).collect(),
             detoured_flows: flows.iter().filter(|flow| flow.path != PathId::VECTOR).count(),
             detours: detours.map(|it| it.paths.len()).sum(),
             classes: self.cx.plane.traffic.classes.totals().into_iter().map(class).collect(),

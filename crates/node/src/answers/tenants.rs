@@ -2,10 +2,11 @@
 
 use std::net::IpAddr;
 
+use ipnet::IpNet;
 use neap_api::control::errand::{FlowEnds, UNKNOWN_VNI};
 use neap_api::control::tenants::{Tenant, Tenants, digest_text};
 use neap_api::text::Plain;
-use neap_packet::{Denial, FlowHeaders, TenantRules};
+use neap_packet::{Denial, FlowHeaders, TenantRules, is_default};
 
 use super::view::View;
 
@@ -51,14 +52,20 @@ impl View<'_> {
         tenants
     }
 
-    /// Why the tenants refuse packets between the addresses. Without a `source` the question is about the node's
-    /// own addresses, and there is no refusal if one of them may pass.
+    /// Why the tenants refuse packets between the addresses. Without a `source` the question is about any sender
+    /// here or in the node's networks, and there is no refusal if one of them may pass.
     pub fn tenants_refusal(&self, source: Option<IpAddr>, destination: IpAddr) -> Option<String> {
         let rules = self.cx.plane.traffic.tenants.rules();
-        let own = self.cx.config.addresses.iter().map(|it| it.addr());
-        let sources = own.filter(|it| it.is_ipv4() == destination.is_ipv4());
-        let source =
-            source.or_else(|| sources.min_by_key(|&it| rules.between([it, destination], None).is_err()))?;
+        let announced =
+            self.prefixes.directory().prefixes(self.cx.config.id).iter().filter(|it| !is_default(**it));
+        // A network has a part of its own wherever a tenant's prefix begins, or one that a tenant may reach.
+        let named = rules.tenants().iter().flat_map(|it| it.prefixes.iter().chain(&it.may_reach));
+        let parts = named.filter(|part| announced.clone().any(|it| it.contains(*part)));
+        let sources = self.cx.config.addresses.iter().chain(announced.clone()).chain(parts).map(IpNet::addr);
+        let mut sources = sources.filter(|it| it.is_ipv4() == destination.is_ipv4());
+        let first = sources.clone().next();
+        let source = source
+            .or_else(|| sources.find(|&it| rules.between([it, destination], None).is_ok()).or(first))?;
         let Err(Denial::NotListed { tenant }) = rules.between([source, destination], None) else {
             return None;
         };

@@ -8,7 +8,7 @@ use neap_api::control::flows::Sender;
 use neap_api::control::{Alternative, Announcer, Answer, Change, Explanation, Hop, TracedPath};
 use neap_api::text::Plain;
 use neap_api::units::{MBIT, millis};
-use neap_core::{CandidateView, NodeId, PathId, Span, Time, wire};
+use neap_core::{CandidateView, LinkId, NodeId, PathId, Span, Time, wire};
 use neap_packet::is_default;
 
 use super::flows::Pattern;
@@ -247,6 +247,9 @@ impl View<'_> {
             prefix,
             address,
             diverted: None,
+            wayless: prefix
+                .zip(self.cx.router.record(dest))
+                .is_some_and(|(it, record)| record.wayless().contains(&it)),
             forbidden: address.and_then(|it| self.tenants_refusal(source, it)),
             other_announcers: rivals.map(announcer).collect(),
             metric_ms: millis(self.cx.router.metric(dest)),
@@ -285,12 +288,21 @@ impl View<'_> {
         }
     }
 
+    pub fn parallel_name(&self, link: LinkId) -> Option<String> {
+        let (_, peer) = self.peers.iter().find(|it| it.0 == link)?;
+        let far_end = self.cx.router.last_neighbour(link)?;
+        let is_parallel = |other| other != link && self.cx.router.last_neighbour(other) == Some(far_end);
+        self.peers.iter().any(|it| is_parallel(it.0)).then(|| peer.name.clone())
+    }
+
     fn hop(&self, hop: &wire::Hop) -> Hop {
         let out_ms = hop.detail.and_then(|detail| millis(detail.distance));
         let back_ms = hop.detail.and_then(|detail| millis(detail.back?));
         Hop {
             id: hop.to.0,
             name: self.cx.name(hop.to),
+            link: hop.link.0,
+            peer: None,
             distance_ms: out_ms.map(|out| out.midpoint(back_ms.unwrap_or(out))),
             out_ms: back_ms.and(out_ms),
             back_ms,

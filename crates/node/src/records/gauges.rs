@@ -33,7 +33,8 @@ pub struct Gauges {
     pub device_drops: Option<u64>,
     /// The sum of what the kernel has reported.
     pub seal_drops: u64,
-    other_drops: u64,
+    /// The host's refusals, the seal's, and the other drops but the device's.
+    drops: [u64; 3],
     /// Why packets may have fared worse in the device than their stamps show.
     pub troubles: BTreeSet<Reason>,
 }
@@ -57,8 +58,9 @@ fn fullness(usage: Usage) -> Option<f64> {
     (measured && capacity > 0.0).then(|| rounded(offered / capacity))
 }
 
-/// The packets that the host has dropped to somebody's harm. Every counter is named, so that a new one must be judged.
-fn harmful_drops(totals: &DataCounters) -> u64 {
+/// The packets that the host has dropped to somebody's harm: for their addresses, and for other reasons.
+/// Every counter is named, so that a new one must be judged.
+fn harmful_drops(totals: &DataCounters) -> [u64; 2] {
     let &DataCounters {
         overload_drops,
         stale_drops,
@@ -94,8 +96,8 @@ fn harmful_drops(totals: &DataCounters) -> u64 {
         // The kernel is asked for these.
         device_drops: _,
     } = totals;
-    let refused = guard_drops + no_transit_drops + not_ours_drops + source_drops + tenant_drops;
-    refused + overload_drops + stale_drops + send_drops + session_drops + nested_drops + device_errors
+    let failed = overload_drops + stale_drops + send_drops + session_drops + nested_drops + device_errors;
+    [not_ours_drops + source_drops + tenant_drops, failed + guard_drops + no_transit_drops]
 }
 
 impl Gauges {
@@ -106,7 +108,7 @@ impl Gauges {
             through_device: 0,
             device_drops,
             seal_drops: 0,
-            other_drops: 0,
+            drops: [0; 3],
             troubles: BTreeSet::new(),
         }
     }
@@ -187,8 +189,13 @@ impl Gauges {
 
     fn read_host(&mut self, seen: Observed<'_>, carries_traffic: bool, is_drained: bool) -> HostReading {
         let totals = seen.plane.totals.read();
-        let other_drops = seen.plane.socket_drops() + harmful_drops(&totals) + self.seal_drops;
-        let mut dropped = other_drops.saturating_sub(std::mem::replace(&mut self.other_drops, other_drops));
+        let [refused, failed] = harmful_drops(&totals);
+        let drops = [refused, self.seal_drops, failed + seen.plane.socket_drops()];
+        let before = std::mem::replace(&mut self.drops, drops);
+        let [refused, sealed, mut dropped] = [0, 1, 2].map(|at| drops[at].saturating_sub(before[at]));
+        // The seal does not say whose packets it has stopped.
+        let refused_flows =
+            (refused > 0).then(|| seen.plane.traffic.refused.take()).flatten().filter(|_| sealed == 0);
         // The device drops nothing unless it is in use, so an idle node reads no file.
         let through_device =
             totals.originated + totals.delivered + totals.stale_drops + totals.no_route_drops;
@@ -204,7 +211,9 @@ impl Gauges {
         HostReading {
             wait_ms: wait.map_or(0.0, millis),
             host_delay_ms: millis(seen.router.host_delay()),
-            dropped,
+            dropped: dropped + refused + sealed,
+            refused: refused + sealed,
+            refused_flows,
             drained: is_drained,
         }
     }

@@ -13,6 +13,7 @@ mod recent;
 mod recorder;
 mod sla;
 mod tenant_edits;
+mod wayless;
 
 use std::collections::BTreeSet;
 

@@ -13,6 +13,7 @@ use neap_packet::blocks::{Outcome, Unknown};
 use super::far_ends::FarEnds;
 use super::late_turns::LateTurns;
 use super::losses::RecentLosses;
+use super::wayless::Wayless;
 use crate::context::Context;
 use crate::interface::Output;
 use crate::prefixes::Prefixes;
@@ -46,6 +47,7 @@ pub struct Latest {
 pub struct Sla {
     pub far_ends: FarEnds,
     pub losses: RecentLosses,
+    pub wayless: Wayless,
     /// For `neap why`, by destination, stream and the class's name.
     pub latest: BTreeMap<(NodeId, StreamId, String), Latest>,
     late_turns: LateTurns,
@@ -125,6 +127,7 @@ impl Sla {
         Self {
             far_ends: FarEnds::new(cx, now, saved, follows_a_run),
             losses: RecentLosses::default(),
+            wayless: Wayless::default(),
             latest: BTreeMap::new(),
             late_turns: LateTurns::new(now),
             updated: (now, cx.wall),
@@ -204,6 +207,9 @@ impl Sla {
         update.lacking.extend(
             self.far_ends.unreachable(now).map(|site| (time, Some(site.into()), Reason::Unreachable)),
         );
+        for (node, _, last) in self.wayless.undelivered() {
+            update.lacking.push((date(last), Some(self.far_ends.site(cx, node)), Reason::Undelivered));
+        }
         for (site, classes, outage) in self.far_ends.refusals(then) {
             update.lacking.push((time, Some(site.into()), Reason::Refused));
             let outage = self.with_last_run(cx, now, outage);

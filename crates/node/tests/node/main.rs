@@ -2,6 +2,7 @@
 //!
 //! `NEAP_SEED` gives the nodes other random numbers, and the wires other noise.
 
+mod answers;
 mod anycast;
 mod ciphers;
 mod classes;

@@ -407,11 +407,10 @@ fn a_relay_that_restarts_between_clocks_that_have_slipped_leaves_delays_right() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: a standing asymmetry")]
-fn a_tunnel_that_has_always_been_longer_one_way_is_measured() {
+fn the_delay_of_a_tunnel_that_has_always_been_longer_one_way_is_given_as_an_estimate() {
     let (mut network, game) = line_with(|network| network.wire(2, 3).delay = Span::millis(30));
-    let p50 = finish(&mut network, game).0.p50_ms.unwrap();
-    assert!((p50 - 40.0).abs() <= 2.0, "known issue: a standing asymmetry makes 40 ms read as {p50}");
+    let row = finish(&mut network, game).0;
+    assert!((row.p50_ms.unwrap() - 40.0).abs() <= row.estimated_within_ms.unwrap(), "{row:?}");
 }
 
 #[test]

@@ -88,10 +88,16 @@ impl Switch {
         inner: &mut IpPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
-        let Some(tenancy) = self.recorder.check_leaving(inner) else { return Fate::Forbidden };
+        let Some(tenancy) = self.recorder.check_leaving(inner) else {
+            self.recorder.note_refusal(inner);
+            return Fate::Forbidden;
+        };
         let server = match self.border.leave(view, ingress, inner) {
             Ok(server) => server,
-            Err(fate) => return fate,
+            Err(fate) => {
+                self.recorder.note_refusal(inner);
+                return fate;
+            }
         };
         if header.options.is_protected()
             && let Some(fate) = self.eliminate(now, view, ingress, header.options, inner, output)

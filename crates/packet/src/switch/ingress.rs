@@ -29,6 +29,7 @@ impl Switch {
             if matches!(self.border.enter(view, &inner), Err(Fate::Ignored)) {
                 return Fate::Ignored;
             }
+            self.recorder.note_refusal(&inner);
             self.count_unsent(now, view, packet);
             return Fate::Forbidden;
         };

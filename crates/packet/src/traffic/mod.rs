@@ -11,6 +11,7 @@ mod mirror;
 mod peaks;
 mod quotas;
 mod rate;
+mod refusals;
 mod standby;
 mod table;
 
@@ -30,6 +31,7 @@ use self::diverted::Diverted;
 pub use self::ends::Arrived;
 use self::mirror::Mirror;
 use self::quotas::Quotas;
+pub use self::refusals::RefusedFlows;
 pub use self::table::FORGET_AFTER;
 use self::table::{Entry, Key, RateTable, Writer, drain};
 use crate::anycast::Anycast;
@@ -82,6 +84,7 @@ pub struct Traffic {
     quotas: Quotas,
     ends: Ends,
     busy: Mutex<BTreeSet<NodeId>>,
+    pub refused: RefusedFlows,
     foreign_source: Mutex<Option<(NodeId, IpAddr)>>,
     detoured: AtomicU64,
     fallbacks: AtomicU64,
@@ -157,6 +160,7 @@ impl Traffic {
             quotas: Quotas::new(),
             ends: Ends::default(),
             busy: Mutex::default(),
+            refused: RefusedFlows::default(),
             foreign_source: Mutex::default(),
             detoured: 0.into(),
             fallbacks: 0.into(),
@@ -245,17 +249,19 @@ impl Traffic {
         flows
     }
 
-    /// The outer sources of the flows that have sent since that time.
-    pub fn sources_since(&self, now: Time, since: Time) -> BTreeSet<IpAddr> {
-        let mut sources = BTreeSet::new();
+    /// The flows that have sent within that time: each one's far node, and its outer source and destination.
+    pub fn flows_within(&self, now: Time, within: Span) -> Vec<(NodeId, [IpAddr; 2])> {
+        let mut flows = Vec::new();
         self.flows.remembered(
             now,
             |key, _| !key.is_bucket(),
-            |_, entry, _| {
-                sources.extend((entry.last_packet() >= since).then(|| entry.label.outer_addresses()[0]))
+            |key, entry, _| {
+                flows.extend(
+                    (now - entry.last_packet() <= within).then(|| (key.0, entry.label.outer_addresses())),
+                )
             },
         );
-        sources
+        flows
     }
 
     pub fn all_senders(&self, now: Time) -> Vec<(LinkId, Sender)> {
@@ -360,6 +366,10 @@ impl Placement<'_> {
 }
 
 impl Recorder {
+    pub fn note_refusal(&self, packet: &IpPacket<'_>) {
+        self.traffic.refused.note(packet);
+    }
+
     pub fn new(traffic: Arc<Traffic>) -> Self {
         let (flows, senders) = (Writer::new(traffic.flows.clone()), Writer::new(traffic.senders.clone()));
         Self {
