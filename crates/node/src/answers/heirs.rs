@@ -9,9 +9,9 @@ use neap_api::units::MBIT;
 use neap_core::{Flow, NodeId, Span, Time};
 use neap_packet::is_default;
 
-use super::tenants::flow_ends;
 use super::view::View;
 use crate::peers::Overlay;
+use crate::records::flow_ends;
 
 /// So many fit a reply to another node.
 const MOST_HEIRS: usize = 300;

@@ -23,6 +23,5 @@ mod wrapped;
 pub use self::census::CensusClients;
 pub use self::errands::{Errands, tell};
 pub use self::measuring::Test;
-pub use self::tenants::flow_ends;
 pub use self::view::View;
 pub use self::why::Whys;

@@ -3,16 +3,12 @@
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_api::control::errand::{FlowEnds, UNKNOWN_VNI};
 use neap_api::control::tenants::{Tenant, Tenants, digest_text};
 use neap_api::text::Plain;
 use neap_packet::{Denial, FlowHeaders, TenantRules, is_default};
 
 use super::view::View;
-
-pub fn flow_ends(flow: &FlowHeaders) -> FlowEnds {
-    (flow.outer_addresses(), flow.wrapper.map(|it| it.vni).or(flow.may_hide_vni().then_some(UNKNOWN_VNI)))
-}
+use crate::records::flow_ends;
 
 /// The position of a flow's tenant.
 pub fn tenant_of(rules: &TenantRules, flow: &FlowHeaders) -> Option<usize> {

@@ -13,7 +13,7 @@ use neap_packet::blocks::FarEnd;
 use neap_packet::{Change, FORGET_AFTER};
 
 use super::networks::{IDLE_AFTER, MISSED_FOR, MOST_SAVED, Networks};
-use super::sla::date;
+use super::observed::date;
 use super::tenant_edits::TenantEdits;
 use crate::context::Context;
 use crate::prefixes::Prefixes;

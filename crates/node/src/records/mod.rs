@@ -28,6 +28,7 @@ use neap_packet::{Change, Directory};
 use self::event_log::{Circumstances, EventLog};
 use self::gauges::Gauges;
 use self::observed::Observed;
+pub use self::observed::flow_ends;
 use self::recent::Recent;
 pub use self::recent::RouteChange;
 use self::recorder::Recorder;

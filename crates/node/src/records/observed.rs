@@ -1,8 +1,10 @@
 //! The rest of the node, as far as the history's entries describe it.
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
+use neap_api::control::errand::{FlowEnds, UNKNOWN_VNI};
 use neap_api::control::history::{Named, Topic};
-use neap_core::{NodeId, Router, Time};
+use neap_core::{NodeId, Router, Span, Time};
+use neap_packet::FlowHeaders;
 use neap_plane::Plane;
 
 use crate::context::Context;
@@ -40,4 +42,17 @@ impl<'a> Observed<'a> {
 
 pub fn rounded(value: f64) -> f64 {
     (value * 1e3).round() / 1e3
+}
+
+pub(super) fn duration(span: Span) -> SignedDuration {
+    SignedDuration::from_micros(span.0.cast_signed())
+}
+
+/// What the wall clock showed `at` an earlier time.
+pub(super) fn date(cx: &Context, now: Time, at: Time) -> Timestamp {
+    cx.wall.checked_sub(duration(now - at)).unwrap_or(cx.wall)
+}
+
+pub fn flow_ends(flow: &FlowHeaders) -> FlowEnds {
+    (flow.outer_addresses(), flow.wrapper.map(|it| it.vni).or(flow.may_hide_vni().then_some(UNKNOWN_VNI)))
 }

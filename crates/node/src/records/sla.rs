@@ -13,6 +13,7 @@ use neap_packet::blocks::{Outcome, Unknown};
 use super::far_ends::FarEnds;
 use super::late_turns::LateTurns;
 use super::losses::RecentLosses;
+use super::observed::{date, duration};
 use super::wayless::Wayless;
 use crate::context::Context;
 use crate::interface::Output;
@@ -56,15 +57,6 @@ pub struct Sla {
     /// How long any outage may have lasted by the last update, and by the end of the last run.
     pub open_gap: Span,
     inherited_gap: Span,
-}
-
-pub(super) fn duration(span: Span) -> SignedDuration {
-    SignedDuration::from_micros(span.0.cast_signed())
-}
-
-/// What the wall clock showed `at` an earlier time.
-pub(super) fn date(cx: &Context, now: Time, at: Time) -> Timestamp {
-    cx.wall.checked_sub(duration(now - at)).unwrap_or(cx.wall)
 }
 
 fn reasons(outcome: &Outcome) -> impl Iterator<Item = Reason> {

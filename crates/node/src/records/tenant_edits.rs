@@ -12,8 +12,8 @@ use neap_core::{Span, Time};
 use neap_packet::{FlowHeaders, Tenant, TenantRules};
 
 use super::networks::{IDLE_AFTER, MISSED_FOR, MOST_SAVED};
-use super::sla::duration;
-use crate::answers::flow_ends;
+use super::observed::duration;
+use super::observed::flow_ends;
 use crate::context::Context;
 use crate::saved::SavedTenantUse;
 
