@@ -172,6 +172,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [The first working version](first-working.md)
 - [A site's death among a thousand daemons (bugs 76 and 211)](a-sites-death.md)
 - [Headroom among a thousand daemons](a-thousand-daemons-headroom.md)
+- [Where the time goes among 1,000 daemons](where-the-time-goes.md)
 - [A benchmark of a gateway's real load](forwarding-benchmark.md)
 - [The figures of 4e715d1, and others that the manual carried](figures-of-4e715d1.md)
 - [Sites of leaves on real daemons](worlds-on-real-daemons.md)
