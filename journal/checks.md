@@ -48,6 +48,16 @@ The return now also follows long work, where it used to be left out to spare tra
 
 An answer that was an array of one string passed for a refusal, since Serde reads a struct from an array too (bug 1220). The first errand that could give one found it.
 
+At first a shared prefix with no reachable fellow was always a hazard. That refused the drain of a node which was itself cut off, and which served nobody. The script `old-state-sends-new-flows-to-drained-node.sh` showed it.
+
 ## Outdated tests and scripts
 
 A drain that parts two quiet nodes is now refused, so tests that used one only to get a drain on disk say `--force`. The tests of samples went with the samples: `a_gateways_drain_is_checked_though_its_network_is_quiet` and `a_drain_changes_nothing_while_it_is_unknown_what_the_other_gateway_accepts` refuse all the drains that those refused or undid, before any packet is lost.
+
+| script | why it is outdated | the test that replaces it |
+|---|---|---|
+| `change-log-misses-undrain.py` | it drains the only tunnel of two nodes. With `--force` it holds | `the_change_log_gets_the_undrain_of_a_tunnel_that_has_been_down_since_the_start` |
+| `history-all-clear-while-tenants-refuse.py` | a relay no longer refuses packets for its tenants | `the_far_end_refuses_the_games_source` |
+| `rebuilt-node-stays-lost.py`, `forget-says-forgotten-but-network-stays-refused.py` | they await tunnels before a new fleet's first policy. With `format = 1` they hold | `a_stolen_key`, `forget_names_a_network_that_stays_refused` |
+
+Five tests that were expected to fail showed limits that are now in the threat model: a shaper's bucket, a path that grows in steps, a late repeat, one flow among a thousand lossy ones, and a rebuilt node's former address. The halves that pass are kept.

@@ -72,7 +72,9 @@ impl Shared {
             Successions::from_iter(heirs.map(|(&heir, served)| ([self.me, heir], served.clone())));
         let served = BTreeSet::from_iter(successions.values().flatten().copied());
         let mut check = refusals::check(daemon, map, &successions);
-        let orphans = self.prefixes.difference(&served).take(MOST_LISTED);
+        // A node that no other reaches serves nobody, so it leaves nobody without a node.
+        let is_reached = map.nodes.iter().any(|it| it.id != self.me && it.state != NodeState::Unreachable);
+        let orphans = self.prefixes.difference(&served).filter(|_| is_reached).take(MOST_LISTED);
         check.hazards.extend(orphans.map(|it| format!("{it} {ORPHANED}")));
         check
     }

@@ -513,6 +513,9 @@ fn a_gateways_drain_is_checked_though_its_network_is_quiet() {
     network.refused(2, "drain", "node3 would refuse what node1 sends from 10.1.0.1");
     network.neap(3, "drain");
     network.refused(2, "drain", "10.7.0.0/24 has no other node");
+    network.stop(1);
+    network.run_for(Span::secs(10));
+    network.neap(2, "drain");
 }
 
 #[test]
