@@ -241,7 +241,7 @@ fn the_keeper_outlasts_sighup_and_is_replaced_if_it_is_killed() {
     let world = World::chain(2);
     let first = keepers(&world, 1);
     kill(first[0], Signal::SIGHUP).unwrap();
-    world.neap(1, "drain to2");
+    world.neap(1, "drain --force to2");
     world.neap(1, "undrain to2");
     assert_eq!(keepers(&world, 1), first);
     kill(first[0], Signal::SIGKILL).unwrap();
