@@ -62,7 +62,7 @@ fn time<T>(mut work: impl FnMut() -> T) -> String {
 
 fn main() {
     println!(
-        "nodes | tunnels | format | bandwidths | file, kB | sent, kB | `neap fleet`, ms | taking it up, ms"
+        "nodes | tunnels | format | bandwidths | file, kB | sent, kB | `neap fleet`, ms | a start, ms | a revocation, bytes | taking that up, ms"
     );
     for (nodes, tunnels) in [(900, 7000), (5000, 40_000)] {
         for (format, more) in [(1, ""), (2, ""), (2, "bandwidth = '1 Gbit/s'")] {
@@ -73,12 +73,19 @@ fn main() {
             let plan = || fleet::plan(&file, &out, &mut Vec::new()).unwrap();
             plan().carry_out().unwrap();
             let (planning, policy) = (time(plan), plan().policy.unwrap());
-            let settings = Settings::new(Config::load_without_key(&out.join("s000-00.toml")).unwrap(), None);
-            let taking = time(|| settings.with_policy(Policy::unpack(&policy.packed).unwrap()).unwrap());
+            let node = Config::load_without_key(&out.join("s000-00.toml")).unwrap();
+            let starting = time(|| Settings::new(node.clone(), Policy::load(&out.join("fleet.policy")).ok()));
+            let settings = Settings::new(node, Policy::unpack(&policy.packed).ok());
+            let revoking =
+                inventory(nodes, tunnels, format, more).replacen("'s001-00'", "'s001-00'\nrevoked = true", 1);
+            fs::write(&file, revoking).unwrap();
+            let change = settings.receive(&plan().policy.unwrap().packed).unwrap().change.unwrap().packed;
+            let taking = time(|| settings.with_policy(settings.receive(&change).unwrap()).unwrap());
             let [size, sent] = [policy.text().len(), policy.packed.len()].map(|it| it / 1000);
             println!(
-                "{nodes} | {tunnels} | {format} | {} | {size} | {sent} | {planning} | {taking}",
-                !more.is_empty()
+                "{nodes} | {tunnels} | {format} | {} | {size} | {sent} | {planning} | {starting} | {} | {taking}",
+                !more.is_empty(),
+                change.len()
             );
         }
     }

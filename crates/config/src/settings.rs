@@ -62,6 +62,11 @@ impl Settings {
         file.map_or(self, |file| Self::join(file.into(), policy, None))
     }
 
+    /// Reads a policy as it travels, for [`Self::with_policy`].
+    pub fn receive(&self, packed: &[u8]) -> Result<Policy, String> {
+        Policy::receive(packed, self.in_force.policy.as_deref())
+    }
+
     /// The settings with a policy from outside, or why it is refused.
     pub fn with_policy(&self, policy: Policy) -> Result<Self, String> {
         policy.check_succeeds(self.in_force.policy.as_deref(), &self.file.policy_keys)?;

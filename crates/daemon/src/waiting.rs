@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use neap_api::text::Plain;
-use neap_config::policy::Policy;
 use neap_config::{Config, Settings, fleet};
 use neap_node::Visits;
 use neap_packet::path::{LISTENING, Path, mapped};
@@ -50,8 +49,8 @@ pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
         {
             visits.receive(neap_sys::now(), &mut guard, &settings.in_force, &message);
         }
-        if let Some((_, packed)) = visits.take_fetched() {
-            match Policy::unpack(&packed).and_then(|policy| settings.with_policy(policy)) {
+        if let Some(fetch) = visits.take_fetched() {
+            match settings.receive(&fetch.bytes()).and_then(|policy| settings.with_policy(policy)) {
                 Ok(newer) => settings = newer.completed(),
                 Err(why) => tracing::warn!("refusing a policy: {why}"),
             }

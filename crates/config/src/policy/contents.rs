@@ -11,7 +11,8 @@ use neap_packet::{Class, Origins, Tenant, is_default, numbered};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::directory::{Directory, Leg, RawPlace};
+use super::change::{self, Change};
+use super::directory::{self, Directory, Leg};
 use super::envelope::{Endorsement, Envelope, Format, digest, pack, unpack, verify};
 use super::signer::Signer;
 use crate::classes::RawClass;
@@ -56,6 +57,8 @@ pub struct Policy {
     pub revocations: u64,
     /// The file, compressed as it travels.
     pub packed: Vec<u8>,
+    /// How it differs from the policy that it has replaced on this node, if that is much shorter to send.
+    pub change: Option<Change>,
 }
 
 /// What a policy says to one node.
@@ -97,7 +100,6 @@ struct RawPolicy {
     #[serde(default)]
     exit_check: Vec<Text>,
     nodes: BTreeMap<Text, RawMember>,
-    directory: Option<BTreeMap<Text, RawPlace>>,
     may_announce: BTreeMap<Text, Vec<Text>>,
     #[serde(default)]
     class: Vec<Spanned<RawClass>>,
@@ -128,14 +130,31 @@ impl Policy {
 
     /// `file` only names the text in errors. Whether its signer is to be trusted is for the caller to judge.
     pub fn parse(file: &Path, text: &str) -> Result<Self, Error> {
-        let source = Source { file, text };
-        let envelope = verify(text).map_err(|problem| source.error(None, problem))?;
-        source.policy(toml::from_str(text).map_err(|error| source.syntax(&error))?, envelope)
+        let envelope = verify(text).map_err(|problem| Source { file, text }.error(None, problem))?;
+        let (rest, lines) = directory::split(text);
+        let (source, directory) = (Source { file, text: &rest }, lines.map(|it| Directory::parse(file, it)));
+        source.policy(
+            toml::from_str(&rest).map_err(|error| source.syntax(&error))?,
+            directory.transpose()?,
+            text,
+            envelope,
+        )
     }
 
     /// Reads what is [`Self::packed`]. The error is a sentence about the policy.
     pub fn unpack(packed: &[u8]) -> Result<Self, String> {
-        Self::parse(Path::new(""), &unpack(packed)?).map_err(|error| error.message)
+        Self::receive(packed, None)
+    }
+
+    /// Reads what another node has sent to one that has the `held` policy: a whole one, or a [change](Self::change).
+    pub(crate) fn receive(packed: &[u8], held: Option<&Self>) -> Result<Self, String> {
+        let (mut text, old) = (unpack(packed)?, held.map(Self::text).unwrap_or_default());
+        if change::is_change(&text) {
+            text = change::apply(&text, &old).ok_or("it arrived damaged")?;
+        }
+        let policy = Self::parse(Path::new(""), &text).map_err(|error| error.message)?;
+        let change = held.map(|held| Change::between(held.digest, &old, &text));
+        Ok(Self { change: change.filter(|it| it.packed.len() < policy.packed.len() / 2), ..policy })
     }
 
     /// The file, byte for byte.
@@ -199,6 +218,8 @@ impl Source<'_> {
     fn policy(
         &self,
         raw: RawPolicy,
+        directory: Option<Directory>,
+        whole: &str,
         Envelope { format, endorsements, signer }: Envelope,
     ) -> Result<Policy, Error> {
         let id = |field, text: &Text| self.check(field, text, |it| node_id(it));
@@ -215,7 +236,6 @@ impl Source<'_> {
             };
             nodes.insert(id("nodes", &key)?, member);
         }
-        let directory = raw.directory.as_ref().map(|it| self.directory(it)).transpose()?;
         if directory.as_ref().is_some_and(|it| !it.places.keys().eq(nodes.keys())) {
             return Err(self.error(None, "directory: it has other ids than `nodes`".into()));
         }
@@ -236,7 +256,7 @@ impl Source<'_> {
         Ok(Policy {
             format,
             version: raw.version.get(),
-            digest: digest(self.text.as_bytes()),
+            digest: digest(whole.as_bytes()),
             signers: endorsements.iter().map(|it| it.by).chain([signer]).collect(),
             endorsements,
             retired: raw.retired_signers,
@@ -252,7 +272,8 @@ impl Source<'_> {
             revoked_prefixes,
             lifted: raw.lifted,
             revocations: if listed.is_empty() { 0 } else { digest(listed.as_bytes()) },
-            packed: pack(self.text),
+            packed: pack(whole),
+            change: None,
         })
     }
 }

@@ -4,6 +4,7 @@
 //! interface otherwise. Most tunnels have nothing of their own to say, and take only an id in the text.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use neap_core::{NodeId, Rate};
 use serde::Deserialize;
@@ -71,7 +72,7 @@ pub struct Leg {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct RawPlace {
+struct RawPlace {
     site: Option<Text>,
     #[serde(default)]
     tags: Vec<Text>,
@@ -142,32 +143,45 @@ impl Directory {
     }
 }
 
+/// Parts a policy's text into all but its directory, and the directory's lines.
+pub(super) fn split(text: &str) -> (String, Option<&str>) {
+    let Some((before, rest)) = text.split_once("\n[directory]\n") else { return (text.into(), None) };
+    let (lines, after) = rest.split_once("\n\n").unwrap_or((rest, ""));
+    (format!("{before}\n{after}"), Some(lines))
+}
+
+impl Directory {
+    /// Reads each line by itself. The parser needs thirty times a text's size, which a daemon would never get back.
+    pub(super) fn parse(file: &Path, lines: &str) -> Result<Self, Error> {
+        let mut directory = Self { places: BTreeMap::new(), tunnels: Vec::new(), by_key: BTreeMap::new() };
+        for text in lines.lines() {
+            let source = Source { file, text };
+            let line: BTreeMap<Text, RawPlace> =
+                toml::from_str(text).map_err(|error| source.syntax(&error))?;
+            line.iter().try_for_each(|(id, raw)| source.add_place(id, raw, &mut directory))?;
+        }
+        let is_loose = |it: &&Tunnel| it.ends[0] >= it.ends[1] || !directory.places.contains_key(&it.ends[1]);
+        if let Some(Tunnel { ends: [a, b], .. }) = directory.tunnels.iter().find(is_loose) {
+            let problem = format!("directory: {a} has a tunnel to {b}, which is no later node");
+            return Err(Source { file, text: lines }.error(None, problem));
+        }
+        directory.tunnels.sort_by_key(|it| it.ends);
+        Ok(directory)
+    }
+}
+
 impl Source<'_> {
-    pub(super) fn directory(&self, raw: &BTreeMap<Text, RawPlace>) -> Result<Directory, Error> {
-        let (mut places, mut tunnels, mut by_key) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
-        for (id, raw) in raw {
-            let id = self.check("directory", id, |it| node_id(it))?;
-            let place = self.place(raw)?;
-            by_key.extend(place.keys.iter().map(|&key| (key, id)));
-            places.insert(id, place);
-            tunnels
-                .extend(raw.neighbours.iter().map(|&far| Tunnel { ends: [id, NodeId(far)], details: None }));
-            for tunnel in &raw.tunnels {
-                tunnels.push(Tunnel {
-                    ends: [id, NodeId(tunnel.b)],
-                    details: Some(self.details(tunnel)?.into()),
-                });
-            }
+    fn add_place(&self, id: &Text, raw: &RawPlace, to: &mut Directory) -> Result<(), Error> {
+        let (id, place) = (self.check("directory", id, |it| node_id(it))?, self.place(raw)?);
+        to.by_key.extend(place.keys.iter().map(|&key| (key, id)));
+        to.places.insert(id, place);
+        to.tunnels
+            .extend(raw.neighbours.iter().map(|&far| Tunnel { ends: [id, NodeId(far)], details: None }));
+        for tunnel in &raw.tunnels {
+            to.tunnels
+                .push(Tunnel { ends: [id, NodeId(tunnel.b)], details: Some(self.details(tunnel)?.into()) });
         }
-        if let Some(Tunnel { ends: [a, b], .. }) =
-            tunnels.iter().find(|it| it.ends[0] >= it.ends[1] || !places.contains_key(&it.ends[1]))
-        {
-            return Err(
-                self.error(None, format!("directory: {a} has a tunnel to {b}, which is no later node"))
-            );
-        }
-        tunnels.sort_by_key(|it| it.ends);
-        Ok(Directory { places, tunnels, by_key })
+        Ok(())
     }
 
     fn place(&self, raw: &RawPlace) -> Result<Place, Error> {

@@ -20,7 +20,7 @@ const ENDORSED: &str = "# endorsed ";
 const SIGNED: &str = "# signed ";
 /// Bounds the signatures that a stranger's file can make a node check.
 const MOST_ENDORSEMENTS: usize = 64;
-const MAX_BYTES: usize = (MAX_FILE_MIB << 20) as usize;
+pub(super) const MAX_BYTES: usize = (MAX_FILE_MIB << 20) as usize;
 /// The largest that a policy is once it is compressed for travel. Text never grows by that.
 pub const MAX_PACKED: usize = MAX_BYTES;
 

@@ -1,8 +1,10 @@
 //! The fleet's policy: what is the same for all nodes, in one file that an administrator's key signs.
 //!
 //! `signer` has the keys, `envelope` the signatures around the text, `contents` what the text says, `directory`
-//! its list of keys and tunnels, `lifted` when a revocation ends, and `succession` when one policy may replace another.
+//! its list of keys and tunnels, `change` the short form in which an edit travels,
+//! `lifted` when a revocation ends, and `succession` when one policy may replace another.
 
+mod change;
 mod contents;
 mod directory;
 mod envelope;

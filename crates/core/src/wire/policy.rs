@@ -20,6 +20,8 @@ pub struct PolicySummary {
     pub revocations: u64,
     /// Its bytes, as this node would send them.
     pub size: u32,
+    /// The digest of an earlier policy, and the bytes in which this node would send only what has changed since.
+    pub change: Option<(u64, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +60,10 @@ impl PolicySummary {
         out.u64(self.digest);
         out.u64(self.revocations);
         out.varint(self.size);
+        if let Some((base, size)) = self.change {
+            out.u64(base);
+            out.varint(size);
+        }
     }
 
     fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
@@ -66,6 +72,7 @@ impl PolicySummary {
             digest: body.u64()?,
             revocations: body.u64()?,
             size: body.varint()?,
+            change: if body.is_empty() { None } else { Some((body.u64()?, body.varint()?)) },
         })
     }
 
@@ -143,7 +150,8 @@ mod tests {
     use super::*;
     use crate::wire::{Capabilities, Greeting, Packet};
 
-    const SUMMARY: PolicySummary = PolicySummary { version: 3, digest: 4, revocations: 5, size: 6 };
+    const SUMMARY: PolicySummary =
+        PolicySummary { version: 3, digest: 4, revocations: 5, size: 6, change: None };
 
     #[test]
     fn frames_have_these_bytes_and_mean_nothing_to_a_router() {
@@ -151,6 +159,10 @@ mod tests {
         let summary = [&[3][..], &long(4), &long(5), &[6]].concat();
         for (frame, bytes) in [
             (PolicyFrame::Have(SUMMARY), [&[40, 18][..], &summary].concat()),
+            (
+                PolicyFrame::Have(PolicySummary { change: Some((7, 8)), ..SUMMARY }),
+                [&[40, 27][..], &summary, &long(7), &[8]].concat(),
+            ),
             (PolicyFrame::Heard { digest: 9, own: SUMMARY }, [&[41, 26][..], &long(9), &summary].concat()),
             (
                 PolicyFrame::Want { digest: 4, first: 2, pieces: 5 },

@@ -13,7 +13,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
-use neap_config::policy::Policy;
 use neap_config::{Config, Settings};
 use neap_host::{Facts, Intent, Peers, Reconciler};
 pub use neap_host::{Tun, diversion, rename_former_device};
@@ -186,7 +185,7 @@ impl KernelThread {
         plane: &Plane,
         packed: &[u8],
     ) -> Result<(), String> {
-        let policy = Policy::unpack(packed)?;
+        let policy = self.settings.receive(packed)?;
         let (name, settings) = (format!("{policy:?}"), self.settings.with_policy(policy)?);
         let new = settings.in_force.clone();
         if new.policy == self.settings.in_force.policy {

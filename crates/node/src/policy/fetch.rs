@@ -1,4 +1,5 @@
-//! Pulls one policy from one neighbour, a window of pieces at a time.
+//! Pulls one policy from one neighbour, a window of pieces at a time. If the neighbour has the change from the policy that
+//! this node holds, it pulls only that.
 //!
 //! Pieces from different neighbours are never mixed, so whoever sends a bad one spoils only its own attempt.
 
@@ -6,6 +7,8 @@ use std::collections::BTreeMap;
 
 use neap_core::wire::{PolicyFrame, PolicySummary};
 use neap_core::{Span, Time};
+
+use super::summary::change_digest;
 
 /// A request is repeated after this long without a new piece, and later after twice as long.
 const ASK_AGAIN_AFTER: Span = Span::millis(250);
@@ -17,6 +20,9 @@ const HEAD_START: Span = Span::secs(1);
 
 pub struct Fetch {
     pub offer: PolicySummary,
+    /// The digest of the policy that this node must go on holding, if only a change is fetched.
+    pub base: Option<u64>,
+    size: usize,
     pieces: BTreeMap<u16, Vec<u8>>,
     /// Every piece before this one has come.
     first_missing: u16,
@@ -28,9 +34,14 @@ pub struct Fetch {
 }
 
 impl Fetch {
-    pub fn new(now: Time, offer: PolicySummary) -> Self {
+    /// `held` is the digest of the policy from which a change would do.
+    pub fn new(now: Time, offer: PolicySummary, held: Option<u64>) -> Self {
+        let change =
+            offer.change.filter(|&(base, size)| Some(base) == held && (1..offer.size).contains(&size));
         Self {
             offer,
+            base: change.map(|it| it.0),
+            size: change.map_or(offer.size, |it| it.1) as usize,
             pieces: BTreeMap::new(),
             first_missing: 0,
             last_asked: 0,
@@ -40,16 +51,25 @@ impl Fetch {
         }
     }
 
+    fn digest(&self) -> u64 {
+        self.base.map_or(self.offer.digest, |base| change_digest(self.offer.digest, base))
+    }
+
+    /// Whether a node that now holds this policy still has a use for it.
+    pub fn is_wanted(&self, own: PolicySummary) -> bool {
+        self.offer.version > own.version && self.base.is_none_or(|it| it == own.digest)
+    }
+
     fn count(&self) -> usize {
-        (self.offer.size as usize).div_ceil(PolicyFrame::PIECE_BYTES)
+        self.size.div_ceil(PolicyFrame::PIECE_BYTES)
     }
 
     pub fn is_whole(&self) -> bool {
         self.pieces.len() == self.count()
     }
 
-    pub fn into_bytes(self) -> Vec<u8> {
-        Vec::from_iter(self.pieces.into_values()).concat()
+    pub fn bytes(&self) -> Vec<u8> {
+        Vec::from_iter(self.pieces.values().map(Vec::as_slice)).concat()
     }
 
     pub fn has_stalled(&self, now: Time) -> bool {
@@ -65,10 +85,10 @@ impl Fetch {
         if self.is_whole() { Time::NEVER } else { self.ask_at }
     }
 
-    pub fn take_piece(&mut self, now: Time, index: u16, bytes: &[u8]) {
-        let left = (self.offer.size as usize).saturating_sub(usize::from(index) * PolicyFrame::PIECE_BYTES);
-        if left == 0 || bytes.len() != left.min(PolicyFrame::PIECE_BYTES) || self.pieces.contains_key(&index)
-        {
+    pub fn take_piece(&mut self, now: Time, digest: u64, index: u16, bytes: &[u8]) {
+        let left = self.size.saturating_sub(usize::from(index) * PolicyFrame::PIECE_BYTES);
+        let fits = digest == self.digest() && left > 0 && bytes.len() == left.min(PolicyFrame::PIECE_BYTES);
+        if !fits || self.pieces.contains_key(&index) {
             return;
         }
         self.pieces.insert(index, bytes.into());
@@ -96,6 +116,6 @@ impl Fetch {
             self.last_asked = index;
         }
         self.ask_at = now + (now - self.progressed).clamp(ASK_AGAIN_AFTER, ASK_AGAIN_AFTER * 2);
-        Some(PolicyFrame::Want { digest: self.offer.digest, first, pieces })
+        Some(PolicyFrame::Want { digest: self.digest(), first, pieces })
     }
 }

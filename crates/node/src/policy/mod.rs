@@ -33,7 +33,7 @@ use self::catch_up::CatchUp;
 use self::fetch::Fetch;
 use self::neighbour::Neighbour;
 use self::sending::Sending;
-use self::summary::{piece, summary};
+use self::summary::{is_own, piece, summary};
 pub use self::visits::Visits;
 use crate::context::Context;
 use crate::interface::Output;
@@ -75,7 +75,7 @@ pub struct Policies {
     fetches: BTreeMap<LinkId, Fetch>,
     next_progress: Time,
     /// The fetched policy that the caller is checking, and the link that it came by, unless a visit brought it.
-    checking: Option<(Option<LinkId>, PolicySummary)>,
+    checking: Option<(Option<LinkId>, Fetch)>,
     sending: Sending,
     visits: Visits,
     refused: Option<Refused>,
@@ -221,7 +221,7 @@ impl Policies {
         let Some(own) = self.own else { return };
         let serials: BTreeMap<_, _> = peers.iter().map(|(link, peer)| (link, peer.serial)).collect();
         self.neighbours.retain(|link, it| serials.get(link) == Some(&it.serial));
-        self.fetches.retain(|link, it| self.neighbours.contains_key(link) && it.offer.version > own.version);
+        self.fetches.retain(|link, it| self.neighbours.contains_key(link) && it.is_wanted(own));
         self.next_review = now;
         if (&old.policy, &old.policy_keys) == (&self.config.policy, &self.config.policy_keys) {
             return;
@@ -252,26 +252,27 @@ impl Policies {
 
     /// The caller has checked the policy of an [`Output::CheckPolicy`]. One that it accepted is in force by now.
     pub fn checked(&mut self, cx: &mut Context, now: Time, peers: &Peers, outcome: Result<(), String>) {
-        let Some((link, offer)) = self.checking.take() else { return };
+        let Some((link, fetch)) = self.checking.take() else { return };
         self.next_review = now;
+        // It is in force, or another policy has come meanwhile, so that a change no longer fitted.
+        if self.own.is_some_and(|own| !fetch.is_wanted(own)) {
+            return;
+        }
+        let offer = fetch.offer;
         // A neighbour can also offer one policy, and send another that is genuine but older.
-        if let Some(link) = link.filter(|_| self.own.is_some_and(|own| own.version < offer.version)) {
-            self.neighbours.entry(link).and_modify(|it| it.fail(now));
-        }
+        link.into_iter().for_each(|link| _ = self.neighbours.entry(link).and_modify(|it| it.fail(now)));
         let Err(why) = outcome else { return };
-        if self.own.is_some_and(|own| own.version < offer.version) {
-            if self.refused.as_ref().is_none_or(|last| last.why != why) {
-                let sender = link.map_or("a node without a tunnel", |link| &peers.get(link).name);
-                cx.log.refusal(now, format_args!("refusing a policy from {}: {why}", Plain(sender)));
-            }
-            // One of the two goes on admitting a node that the other has revoked, and would lead it back. The digest of
-            // the revocations leaves closed interfaces out.
-            let differs = self.own.is_some_and(|own| own.revocations != offer.revocations);
-            if let Some(link) = link.filter(|_| differs || why.starts_with(OVERLOOKS)) {
-                end_epoch(cx, now, link);
-            }
-            self.refused = Some(Refused { digest: hex(offer.digest), why });
+        if self.refused.as_ref().is_none_or(|last| last.why != why) {
+            let sender = link.map_or("a node without a tunnel", |link| &peers.get(link).name);
+            cx.log.refusal(now, format_args!("refusing a policy from {}: {why}", Plain(sender)));
         }
+        // One of the two goes on admitting a node that the other has revoked, and would lead it back. The digest of the
+        // revocations leaves closed interfaces out.
+        let differs = self.own.is_some_and(|own| own.revocations != offer.revocations);
+        if let Some(link) = link.filter(|_| differs || why.starts_with(OVERLOOKS)) {
+            end_epoch(cx, now, link);
+        }
+        self.refused = Some(Refused { digest: hex(offer.digest), why });
     }
 
     pub fn stored(&mut self, cx: &mut Context, digest: u64, outcome: Result<(), String>) {
@@ -443,14 +444,14 @@ impl Policies {
                     self.neighbours.entry(link).and_modify(|it| it.note_heard(now));
                 }
             }
-            PolicyFrame::Want { digest, first, pieces } if digest == own.digest && own.version > 0 => {
-                self.neighbours.entry(link).and_modify(|it| it.note_fetching(now, digest, first));
-                self.sending.want(link, first, pieces);
+            PolicyFrame::Want { digest, first, pieces } if is_own(digest, own) => {
+                self.neighbours.entry(link).and_modify(|it| it.note_fetching(now, own.digest, first));
+                self.sending.want(link, digest, first, pieces);
             }
             PolicyFrame::Want { .. } => send(cx, peers, link, PolicyFrame::Have(own)),
             PolicyFrame::Piece { digest, index, bytes } => {
-                if let Some(fetch) = self.fetches.get_mut(&link).filter(|it| it.offer.digest == digest) {
-                    fetch.take_piece(now, index, bytes);
+                if let Some(fetch) = self.fetches.get_mut(&link) {
+                    fetch.take_piece(now, digest, index, bytes);
                 }
             }
         }
@@ -482,22 +483,17 @@ impl Policies {
         for (&link, fetch) in &mut self.fetches {
             fetch.poll(now).into_iter().for_each(|request| send(cx, peers, link, request));
         }
-        if self.checking.is_none()
-            && let Some((link, fetch)) = self.fetches.extract_if(.., |_, it| it.is_whole()).next()
-        {
-            self.checking = Some((Some(link), fetch.offer));
-            cx.out.push(Output::CheckPolicy(fetch.into_bytes()));
+        if self.checking.is_none() {
+            let by_link = self.fetches.extract_if(.., |_, it| it.is_whole()).next();
+            self.checking = by_link
+                .map(|(link, it)| (Some(link), it))
+                .or_else(|| Some((None, self.visits.take_fetched()?)));
+            self.checking.iter().for_each(|(_, fetch)| cx.out.push(Output::CheckPolicy(fetch.bytes())));
         }
-        if self.checking.is_none()
-            && let Some((offer, packed)) = self.visits.take_fetched()
-        {
-            self.checking = Some((None, offer));
-            cx.out.push(Output::CheckPolicy(packed));
-        }
-        while let Some((link, index)) =
+        while let Some((link, digest, index)) =
             self.sending.poll(now, |link| cx.router.control_time(now, link, PolicyFrame::PIECE_BYTES))
         {
-            piece(&self.config, index).into_iter().for_each(|piece| send(cx, peers, link, piece));
+            piece(&self.config, digest, index).into_iter().for_each(|piece| send(cx, peers, link, piece));
         }
     }
 
@@ -525,10 +521,9 @@ impl Policies {
     fn tell_progress(&mut self, cx: &mut Context, now: Time, peers: &Peers) {
         self.next_progress = now + PROGRESS_EVERY;
         for fetch in self.fetches.values() {
-            let unasked = self
-                .neighbours
-                .iter()
-                .filter(|(link, it)| it.offer == Some(fetch.offer) && !self.fetches.contains_key(link));
+            let unasked = self.neighbours.iter().filter(|(link, it)| {
+                it.offer.is_some_and(|it| it.digest == fetch.offer.digest) && !self.fetches.contains_key(link)
+            });
             unasked.for_each(|(&link, _)| send(cx, peers, link, fetch.progress()));
         }
     }
@@ -550,10 +545,17 @@ impl Policies {
         offers.sort_by_key(|(_, neighbour, offer)| (neighbour.failures(), std::cmp::Reverse(offer.version)));
         for (link, neighbour, offer) in offers {
             self.next_review = now + REVIEW_EVERY;
-            let is_coming = self.checking.is_some_and(|(by, it)| by == Some(link) || it == offer)
-                || self.fetches.iter().any(|(&by, it)| by == link || it.offer == offer && !it.is_slow(now));
+            let is_coming = self
+                .checking
+                .as_ref()
+                .is_some_and(|(by, it)| *by == Some(link) || it.offer.digest == offer.digest)
+                || self
+                    .fetches
+                    .iter()
+                    .any(|(&by, it)| by == link || it.offer.digest == offer.digest && !it.is_slow(now));
             if !is_coming && !neighbour.is_resting(now) && self.fetches.len() < MOST_FETCHES {
-                self.fetches.insert(link, Fetch::new(now, offer));
+                let held = Some(own.digest).filter(|_| neighbour.failures() == 0);
+                self.fetches.insert(link, Fetch::new(now, offer, held));
             }
         }
     }

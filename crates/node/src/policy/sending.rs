@@ -13,6 +13,7 @@ const BURST: Span = Span::millis(40);
 
 #[derive(Default)]
 struct Request {
+    digest: u64,
     first: u16,
     /// The bits of the pieces that have yet to be sent.
     pieces: u32,
@@ -30,9 +31,9 @@ pub struct Sending {
 }
 
 impl Sending {
-    pub fn want(&mut self, link: LinkId, first: u16, pieces: u32) {
+    pub fn want(&mut self, link: LinkId, digest: u64, first: u16, pieces: u32) {
         let request = self.requests.entry(link).or_default();
-        (request.first, request.pieces) = (first, pieces);
+        (request.digest, request.first, request.pieces) = (digest, first, pieces);
     }
 
     /// Drops all requests, as they were for another policy.
@@ -45,8 +46,8 @@ impl Sending {
         waiting.map_or(Time::NEVER, |paid| Time(paid.max(self.paid).0.saturating_sub(BURST.0)))
     }
 
-    /// The next piece that may be sent. The links take turns. `slow_gap` is the time that a slow link needs for a piece.
-    pub fn poll(&mut self, now: Time, slow_gap: impl Fn(LinkId) -> Span) -> Option<(LinkId, u16)> {
+    /// The link, digest and index of the next piece that may be sent. The links take turns. `slow_gap` is the time that a slow link needs for a piece.
+    pub fn poll(&mut self, now: Time, slow_gap: impl Fn(LinkId) -> Span) -> Option<(LinkId, u64, u16)> {
         let is_due = |(_, it): &(&LinkId, &Request)| it.pieces != 0 && it.paid.max(self.paid) <= now + BURST;
         let mut in_turn =
             self.requests.range(LinkId(self.next)..).chain(self.requests.range(..LinkId(self.next)));
@@ -60,7 +61,7 @@ impl Sending {
         request.paid = request.paid.max(now) + slow_gap(link).max(LINK_GAP);
         self.paid = self.paid.max(now) + NODE_GAP;
         self.next = link.0.wrapping_add(1);
-        Some((link, index))
+        Some((link, request.digest, index))
     }
 }
 
@@ -72,8 +73,8 @@ mod tests {
     fn served(links: u16) -> Vec<usize> {
         let (mut sending, mut counts) = (Sending::default(), vec![0; links.into()]);
         for now in (0..10_000).map(|ms| Time(0) + Span::millis(1000 + ms)) {
-            (0..links).for_each(|link| sending.want(LinkId(link), 0, u32::MAX));
-            while let Some((link, _)) = sending.poll(now, |_| Span::ZERO) {
+            (0..links).for_each(|link| sending.want(LinkId(link), 1, 0, u32::MAX));
+            while let Some((link, ..)) = sending.poll(now, |_| Span::ZERO) {
                 counts[link.index()] += 1;
             }
             assert!(sending.deadline() > now);

@@ -17,7 +17,7 @@ use neap_tunnel::{HandshakeGuard, Visit, VisitMessage};
 use super::fetch::{Fetch, STALLED_AFTER};
 use super::rounds::{ROUND, Rounds};
 use super::sending::Sending;
-use super::summary::{is_worth_fetching, piece, summary};
+use super::summary::{is_own, is_worth_fetching, piece, summary};
 
 const MOST_VISITS: usize = 64;
 /// For each of the two: nodes that the file or the directory lists, and strangers.
@@ -107,12 +107,12 @@ impl Visits {
                 open.send(&mut self.outbox, PolicyFrame::Heard { digest: offer.digest, own: told });
             }
             Some(PolicyFrame::Heard { own: offer, .. }) => open.offer = Some(offer),
-            Some(PolicyFrame::Want { digest, first, pieces }) if digest == told.digest && told.size > 0 => {
-                self.sending.want(LinkId(number.into()), first, pieces);
+            Some(PolicyFrame::Want { digest, first, pieces }) if is_own(digest, told) => {
+                self.sending.want(LinkId(number.into()), digest, first, pieces);
             }
             Some(PolicyFrame::Piece { digest, index, bytes }) => {
-                if let Some(fetch) = open.fetch.as_mut().filter(|it| it.offer.digest == digest) {
-                    fetch.take_piece(now, index, bytes);
+                if let Some(fetch) = open.fetch.as_mut() {
+                    fetch.take_piece(now, digest, index, bytes);
                 }
             }
             _ => {}
@@ -197,9 +197,9 @@ impl Visits {
                 open.send(&mut self.outbox, request);
             }
         }
-        while let Some((number, index)) = self.sending.poll(now, |_| Span::ZERO) {
+        while let Some((number, digest, index)) = self.sending.poll(now, |_| Span::ZERO) {
             let open = self.open.get_mut(&(number.0 as u8)).filter(|it| is_listed(config, &it.visit.key));
-            if let Some((open, piece)) = open.zip(piece(config, index)) {
+            if let Some((open, piece)) = open.zip(piece(config, digest, index)) {
                 open.send(&mut self.outbox, piece);
             }
         }
@@ -209,26 +209,25 @@ impl Visits {
     fn review_fetches(&mut self, now: Time, own: PolicySummary) {
         for open in self.open.values_mut() {
             open.offer.take_if(|it| !is_worth_fetching(*it, own));
-            open.fetch.take_if(|it| it.offer.version <= own.version || it.has_stalled(now));
+            open.fetch.take_if(|it| !it.is_wanted(own) || it.has_stalled(now));
         }
         let offers = self.open.iter().filter_map(|(&number, it)| Some((number, it.offer?, it.is_known)));
         for (number, offer, is_known) in Vec::from_iter(offers) {
             // A stranger's word must not hold up a fetch from a node that is known.
             let rivals =
                 self.open.values().filter(|it| it.is_known == is_known).filter_map(|it| it.fetch.as_ref());
-            let is_coming = rivals.clone().any(|it| it.offer == offer && !it.is_slow(now));
+            let is_coming = rivals.clone().any(|it| it.offer.digest == offer.digest && !it.is_slow(now));
             if !is_coming && rivals.count() < MOST_FETCHES && self.fetches[usize::from(is_known)].allow(now) {
-                self.open
-                    .entry(number)
-                    .and_modify(|it| (it.offer, it.fetch) = (None, Some(Fetch::new(now, offer))));
+                self.open.entry(number).and_modify(|it| {
+                    (it.offer, it.fetch) = (None, Some(Fetch::new(now, offer, Some(own.digest))))
+                });
             }
         }
     }
 
     /// A policy that has arrived whole, still packed and unchecked.
-    pub fn take_fetched(&mut self) -> Option<(PolicySummary, Vec<u8>)> {
-        let fetch = self.open.values_mut().find_map(|it| it.fetch.take_if(|it| it.is_whole()))?;
-        Some((fetch.offer, fetch.into_bytes()))
+    pub fn take_fetched(&mut self) -> Option<Fetch> {
+        self.open.values_mut().find_map(|it| it.fetch.take_if(|it| it.is_whole()))
     }
 
     /// The messages to send, each with its path.

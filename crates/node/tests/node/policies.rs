@@ -516,7 +516,7 @@ fn a_peer_that_claims_a_newer_policy_and_never_sends_it_only_delays_a_start() {
     fleet.network.crash(2);
     fleet.network[2].disk.policy = None;
     fleet.network.wire(3, 2).drop_if(|datagram| Introduction::decode(&datagram.bytes).is_none());
-    let claim = PolicySummary { version: u64::MAX, digest: 7, revocations: 0, size: 4 << 20 };
+    let claim = PolicySummary { version: u64::MAX, digest: 7, revocations: 0, size: 4 << 20, change: None };
     fleet.network.wire(3, 2).alter(move |datagram| claim.append_to_greeting(&mut datagram.bytes));
     fleet.network.start(2);
     fleet.network.run_for(Span::secs(1));

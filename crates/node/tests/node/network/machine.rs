@@ -207,7 +207,7 @@ impl Machine {
     }
 
     fn adopt_policy(&mut self, now: Now, packed: &[u8]) -> Result<(), String> {
-        self.adopt(now, self.settings().with_policy(Policy::unpack(packed)?)?);
+        self.adopt(now, self.settings().with_policy(self.settings().receive(packed)?)?);
         self.store_policy(now);
         Ok(())
     }

@@ -1,7 +1,9 @@
 //! Fleets whose nodes run by the files that `neap fleet` writes, and get their tunnels from the policy.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs;
+use std::rc::Rc;
 
 use neap_api::control::PeerState;
 use neap_cli::apply::Reason;
@@ -163,6 +165,33 @@ fn a_tunnel_goes_on_when_the_directory_only_learns_where_its_peer_is() {
     fleet.inventory = fleet.inventory.replace("192.0.2.4", "198.51.100.4");
     fleet.applied("");
     assert_eq!(fleet.network.peer(4, "node3").downs, 1);
+}
+
+#[test]
+fn an_edit_of_a_large_policy_crosses_each_tunnel_in_one_piece_and_a_node_that_missed_one_fetches_all() {
+    let mut fleet = Fleet::on_hosts(4, 4, &CHAIN);
+    fleet.inflate(2000);
+    fleet.start_up(4);
+    let large = Rc::new(Cell::new(0));
+    for (from, to) in CHAIN {
+        let large = large.clone();
+        fleet
+            .network
+            .wire(from, to)
+            .alter(move |it| large.set(large.get() + usize::from(it.bytes.len() > 1000)));
+    }
+    fleet.network.crash(4);
+    for network in ["10.1.0.0/24", "10.2.0.0/24"] {
+        fleet.inventory += &format!("[[class]]\nname = '{network}'\nmatch = {{ to = '{network}' }}\n");
+        let (policy, began) = (fleet.write(), fleet.network.now);
+        fleet.hand_over(1, &policy).unwrap();
+        fleet.until_version(3, policy.version);
+        assert!(fleet.network.now - began < Span::millis(100));
+    }
+    assert_eq!(large.get(), 0);
+    fleet.returns(4);
+    fleet.until_version(4, 3);
+    assert!(large.get() > 60);
 }
 
 #[test]
