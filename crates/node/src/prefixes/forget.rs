@@ -23,7 +23,7 @@ impl Prefixes {
     ) -> Result<Vec<IpNet>, String> {
         let prefix = neap_config::prefix(what).ok().map(|it| it.trunc());
         let range = |prefix: IpNet| cx.config.sealed_ranges().into_iter().find(|it| it.contains(&prefix));
-        let result = match (&self.nodes_called(what)[..], prefix) {
+        let result = match (&self.nodes_called(cx, what)[..], prefix) {
             (&[node], _) => self.forget_node(cx, now, node),
             ([a, b, ..], _) => Err(format!("may be node {a} or node {b}; give an id or a prefix")),
             ([], Some(prefix)) if let Some(range) = range(prefix) => Err(format!(
@@ -72,12 +72,22 @@ impl Prefixes {
     }
 
     /// The ids that an id or a name stands for.
-    fn nodes_called(&self, what: &str) -> Vec<NodeId> {
+    fn nodes_called(&self, cx: &Context, what: &str) -> Vec<NodeId> {
         let find = |same: fn(&str, &str) -> bool| -> Vec<_> {
             let is_called = |&node: &NodeId| {
-                node.to_string() == what || self.directory.guards(node).is_some_and(|it| same(&it.name, what))
+                let name = self
+                    .directory
+                    .guards(node)
+                    .map(|it| &it.name)
+                    .or(cx.router.record(node).map(|it| &it.name));
+                node.to_string() == what || name.is_some_and(|it| same(it, what))
             };
-            self.directory.guarded_nodes().filter(is_called).collect()
+            // One that has left the fleet may have no guards left to lift, and that is no error.
+            let left = self.forgotten.iter().copied().filter(|&node| self.has_left(cx, node));
+            BTreeSet::from_iter(self.directory.guarded_nodes().chain(left))
+                .into_iter()
+                .filter(is_called)
+                .collect()
         };
         Some(find(|a, b| a == b))
             .filter(|exact| !exact.is_empty())

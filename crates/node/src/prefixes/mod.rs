@@ -6,6 +6,7 @@ mod endpoints;
 mod forget;
 mod known;
 mod listed;
+mod removed;
 mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -443,6 +444,7 @@ impl Prefixes {
         let is_steady = !is_stopping && now - cx.started >= AWAIT;
         if is_steady {
             self.known.note_reach(cx, &self.directory, restarts);
+            self.drop_those_that_left(cx, now);
         }
         if self.anycast.remember_choices(cx, &self.directory, is_steady) {
             cx.out.save();

@@ -276,7 +276,7 @@ impl FarEnds {
         uptime > HANDED_OVER_FOR && before > 0 && guards.iter().any(|it| self.unexplained.contains(it))
     }
 
-    /// Drops the nodes that are idle, that the operator has had forgotten, or that were revoked and are back under a new id.
+    /// Drops the nodes that are idle, have left the fleet or been forgotten, or were revoked and are back under a new id.
     pub fn tidy(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes) {
         let is_rebuilt = |used: &Used| {
             let mut routed = cx.routed.iter().filter_map(|&node| cx.router.record(node));
@@ -285,7 +285,7 @@ impl FarEnds {
                 && routed.any(|it| it.name == used.name)
         };
         let gone = Vec::from_iter(self.used.extract_if(.., |node, it| match it.lost_at() {
-            _ if prefixes.is_revoked(*node) && is_rebuilt(it) => true,
+            _ if prefixes.is_revoked(*node) && is_rebuilt(it) || prefixes.has_left(cx, *node) => true,
             Some(_) if !it.is_replaced => !prefixes.known_nodes().contains_key(node),
             _ => now - it.last >= IDLE_AFTER,
         }));

@@ -149,6 +149,37 @@ fn retire_a_node() {
 }
 
 #[test]
+fn a_node_that_the_policy_removes_is_not_missed_even_by_one_that_was_away() {
+    for (is_away, has_lan) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut it = Operator::new(true, 3);
+        it.use_node_3();
+        if !has_lan {
+            it.fleet.inventory.insert_str(0, "ranges = ['10.0.0.0/8', 'fd00::/8']\n");
+        }
+        let ranges = it.fleet.inventory.split("networks").next().unwrap().to_owned();
+        it.fleet.network.stop(3);
+        it.fleet.network.run_for(Span::secs(15));
+        assert_eq!(it.fleet.network.status(1).lost_destinations, 1);
+        is_away.then(|| it.fleet.network.stop(1));
+        it.list(2);
+        it.fleet.inventory.insert_str(0, &ranges);
+        assert!(it.fleet.apply_on(2, "--force").applied);
+        is_away.then(|| it.fleet.network.start(1));
+        it.assert_no_alert(2);
+        for node in 1..=2 {
+            let Answer::Routes(routes) = it.fleet.network.ask(node, Request::Routes) else {
+                panic!("refused")
+            };
+            assert_eq!(routes.len(), 1);
+            let kept = it.fleet.network[node].disk.read().nodes.remove("3").map(|it| it.prefixes);
+            assert_eq!(kept, has_lan.then(|| vec!["10.1.0.0/24".parse().unwrap()]));
+        }
+        assert!(!has_lan || it.fleet.network[1].guards("10.1.0.0/24"));
+        it.forget(2, "node3");
+    }
+}
+
+#[test]
 fn forget_names_a_network_that_stays_refused() {
     let mut it = Operator::new(true, 3);
     it.fleet.network.stop(3);
