@@ -14,7 +14,7 @@ use crate::config::GENERATED;
 use crate::keys::PublicKey;
 use crate::numbering::{Network, accept_for};
 use crate::peer::{DEFAULT_PORT, Endpoint};
-use crate::policy::Format;
+use crate::policy::{Format, Policy};
 use crate::source::Text;
 use crate::values::{interface_name, visible};
 
@@ -26,6 +26,24 @@ pub struct Texts {
     pub own: String,
     /// The same with what the policy carries for that node alone, by which the two are checked.
     pub whole: String,
+    /// The tables of the peers that the directory tells of.
+    pub directed: String,
+}
+
+/// A fleet's first files end in this and their encrypted peers, so that the nodes meet before the first `neap apply`.
+const FOUNDING: &str =
+    "\n# These serve only until the node has the policy, and later edits leave them as they are.\n";
+
+pub fn with_founding_peers(own: &str, directed: &str) -> String {
+    [own, if directed.is_empty() { "" } else { FOUNDING }, directed].concat()
+}
+
+/// Whether a node's `old` file is its `own` with founding peers, none of which is revoked. It need not be replaced then.
+pub fn only_adds_founding_peers(old: &str, own: &str, policy: &Policy) -> bool {
+    let is_revoked =
+        |text| PublicKey::parse_signed(text).is_some_and(|key| policy.revoked_keys.contains(&key));
+    let peers = old.strip_prefix(own).and_then(|it| it.strip_prefix(FOUNDING));
+    peers.is_some_and(|it| !it.split('"').any(is_revoked))
 }
 
 impl Inventory {
@@ -103,14 +121,15 @@ impl Inventory {
 
         write_tables(&mut text, "class", classes)?;
         write_tables(&mut text, "tenant", self.tenant.iter().take_while(|_| signing.is_none()))?;
-        let mut whole = format!("{in_policy}{text}");
+        let (mut whole, mut directed) = (format!("{in_policy}{text}"), String::new());
         for (far, name, end) in member.peers_in_order(all) {
             let mut peer = self.peer([member, &all[far]], name, &end)?;
             peer.extend(end.bandwidth.map(|bandwidth| ("bandwidth".to_owned(), bandwidth.clone())));
             let table = format!("\n[[peer]]\n{peer}");
             // A visit needs keys, so a node could not fetch the directory that told it of an interface.
-            if !has_directory || peer.contains_key("interface") {
-                text += &table;
+            match has_directory && !peer.contains_key("interface") {
+                true => directed += &table,
+                false => text += &table,
             }
             whole += &table;
         }
@@ -121,7 +140,7 @@ impl Inventory {
                 Value::from(endpoint.as_str())
             );
         }
-        Ok(Texts { own: text, whole })
+        Ok(Texts { own: text, whole, directed })
     }
 
     pub fn usual_interface(&self) -> &str {

@@ -29,6 +29,8 @@ use crate::values::{network, routable};
 pub struct Fleet {
     /// Each node's name and configuration.
     pub configs: Vec<(String, String)>,
+    /// By node, the tables of the peers that a directory tells of in place of its configuration.
+    pub directed_peers: BTreeMap<String, String>,
     /// The policy's text and what signs it, if the inventory asks for one.
     pub policy: Option<(String, Signing)>,
 }
@@ -82,13 +84,14 @@ impl Source<'_> {
             .map(|&network| Network::new(network, members.iter().map(|it| NodeId(it.id))))
             .collect();
         let seeds = has_directory.then(|| Seeds::new(&inventory, &members));
-        let (mut texts, mut claims) = (Vec::new(), Vec::new());
+        let (mut texts, mut claims, mut directed_peers) = (Vec::new(), Vec::new(), BTreeMap::new());
         for member in &members {
             let (text, config) = self.check("node", &member.node.name, |_| {
                 let had = files.get(&member.id).and_then(|it| it.seeds.as_deref()).unwrap_or_default();
                 let seeds = seeds.as_ref().map(|it| it.of(member, had)).unwrap_or_default();
-                let Texts { own: text, whole } =
+                let Texts { own: text, whole, directed } =
                     inventory.configuration(member, &members, &numbering, signing.as_ref(), &seeds)?;
+                directed_peers.insert(member.name.to_owned(), directed);
                 let config = Config::parse(self.file, &whole)
                     .map_err(|error| format!("would get a bad configuration: {}", error.message))?;
                 let entries = config.classes.iter().flat_map(|class| &class.matches);
@@ -163,6 +166,7 @@ impl Source<'_> {
         let configs = members.iter().zip(texts).filter(|(member, _)| !member.node.revoked);
         Ok(Fleet {
             configs: configs.map(|(member, text)| (member.name.to_owned(), text + &table)).collect(),
+            directed_peers,
             policy,
         })
     }

@@ -172,7 +172,8 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
     let source = Source { file: inventory, text: &text };
     let parse = |old: &Marked| Some((old.id, Config::parse(out, &old.text).ok()?));
     let files = || present.values().filter_map(parse).collect();
-    let Fleet { configs, policy } = source.fleet(&mut ids, last.iter().flatten().next(), files, warnings)?;
+    let Fleet { configs, directed_peers, policy } =
+        source.fleet(&mut ids, last.iter().flatten().next(), files, warnings)?;
 
     let is_known = |name: &str, old: &Marked| known.as_ref().is_some_and(|it| it.has_given(name, old.id));
     for (name, config) in &configs {
@@ -200,23 +201,24 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
     let ids = Some(ids.to_text()).filter(|text| known.as_ref().map(Ids::to_text).as_ref() != Some(text));
     let ids = ids.map(|text| (ids_file.clone(), text));
     let mut plan = Plan { out: out.to_owned(), ids, changes: Vec::new(), unchanged: 0, policy: None };
+    let is_first = known.as_ref().is_none_or(|it| it.signers.is_empty());
+    let is_founding = is_first && matches!(last, Ok(None));
     if let Some((body, signing)) = policy {
         let last = last.map_err(|error| {
             anyhow!(
                 "{error}. The next version follows from that file, so without it set `version` under [policy]"
             )
         })?;
-        plan.add_policy(
-            &body,
-            &signing,
-            last,
-            known.as_ref().is_none_or(|it| it.signers.is_empty()),
-            warnings,
-        )?;
+        plan.add_policy(&body, &signing, last, is_first, warnings)?;
     }
     for (name, config) in configs {
         let old = present.remove(&name).map(|old| old.text);
-        plan.add(Some(name), old, Some(config));
+        let new = match old.as_ref().zip(plan.policy.as_ref()) {
+            Some((old, policy)) if files::only_adds_founding_peers(old, &config, policy) => old.clone(),
+            _ if is_founding => files::with_founding_peers(&config, &directed_peers[&name]),
+            _ => config,
+        };
+        plan.add(Some(name), old, Some(new));
     }
     for (name, old) in present {
         if is_known(&name, &old) {

@@ -228,8 +228,8 @@ impl Policies {
         }
         self.sending.clear();
         self.visits.policy_changed();
-        // Whoever gave the node its first tunnels may have missed a revocation that the other peers know of.
-        if old.peers.is_empty() {
+        // Whoever gave the node its first directory may have missed a revocation that the new peers know of.
+        if old.policy.is_none() && self.config.directed_peers > 0 {
             self.catch_up = Some(CatchUp::new(now, own.digest, None));
         }
         self.refused = None;

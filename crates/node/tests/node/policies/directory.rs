@@ -68,8 +68,13 @@ impl Fleet {
         self.unset(&format!("endpoint = '192.0.2.{node}'\n"));
     }
 
+    fn file_of(&self, node: usize) -> String {
+        fs::read_to_string(self.path(&format!("out/node{node}.toml"))).unwrap()
+    }
+
+    /// It leaves out the peers that a fleet's first files have, so that every node depends on visits.
     fn copy_file(&mut self, node: usize) {
-        self.network[node].config = fs::read_to_string(self.path(&format!("out/node{node}.toml"))).unwrap();
+        self.network[node].config = self.file_of(node).split("\n# These serve only").next().unwrap().into();
     }
 
     fn install(&mut self, node: usize) {
@@ -123,6 +128,26 @@ fn a_new_fleet_comes_up_by_one_apply_on_any_node_however_often_its_policy_was_wr
         assert_eq!((report.error, report.version), (None, Some(2)));
         assert_eq!(fleet.peers_up(3), ["node2", "node4"]);
     }
+}
+
+#[test]
+fn a_fleets_first_nodes_meet_before_its_first_policy_and_their_files_last_until_a_peer_is_revoked() {
+    let mut fleet = Fleet::on_hosts(4, 4, &CHAIN);
+    fleet.write();
+    (1..=4).for_each(|node| fleet.network[node].config = fleet.file_of(node));
+    fleet.network.start_all();
+    fleet.applied("");
+    assert!(fleet.network.peers(2).iter().all(|it| it.downs == 0));
+    fleet.inventory = fleet.inventory.replace(&tunnel(3, 4), &tunnel(1, 4));
+    assert_eq!(fleet.changed_files(), [""; 0]);
+    fleet.applied("");
+    fleet.network.crash(4);
+    fleet.erase_disk(4);
+    fleet.returns(4);
+    assert_eq!(fleet.peers_up(4), ["node1"]);
+    fleet.set(4, "revoked = true");
+    fleet.write();
+    assert!((1..=3).all(|node| !fleet.file_of(node).contains(&fleet.network[4].key.public.to_string())));
 }
 
 #[test]
