@@ -59,6 +59,8 @@ fn a_file_with_only_a_name_keys_and_a_seed_joins_and_comes_back_with_any_disk() 
 
     for (node, is_blank) in [(3, false), (3, true), (2, true), (1, true)] {
         world.crash(node);
+        let misses_it = |other| other == node || world.status(other).is_some_and(|it| it.reachable < 2);
+        world.until("the others have lost it", || (1..=3).all(misses_it));
         if is_blank {
             fs::remove_dir_all(world.path(node, "state")).unwrap();
         }
