@@ -29,13 +29,15 @@ The first byte counts the words ahead and the ninth the nodes behind, so the old
 
 - **The tag has 16 bits.** [An earlier decision](extended-header.md) kept 32. One restart in 65,536 now admits data that was under way in the link's last epoch. Loop freedom rests on the trail and a safe restart on the gate, and neither on the tag. Control packets keep all 32 bits.
 - **Queues tell 4,096 flows of a sender apart,** and as many for TCP, where they told 8,192.
-- **A relayed packet is up to 6 bytes larger,** as it has room for four relays whether it needs it or not. The vector does not know its paths' lengths. Where that room would cost pieces, it is left out.
+- **A relayed packet has its final size from the start,** and a slot to spare. On a path of six hops that is 8 bytes more than before, on average. Where that room would cost pieces, it is left out.
 - **A relay's weights need the ingress to know the tenant.** A tenant's number is a hash of its lowest address and not of its name, because the digest by which nodes compare their tenants ignores names.
 - **A datagram no longer names its sender,** so what waits for a restart keeps that beside it. The handover to the next daemon uses the old layout, which both versions read.
 - **There is no room for a number on each hop,** which would have replaced the fingerprints that find an interface's repeats.
 
 ## Wrong guesses
 
+- **Room for four relays seemed enough,** as fastest paths between cities cross 1.9 tunnels. But the shortest paths of the generated network of 900 nodes have a median of 6 hops, and 63% have over 5, so most packets would have woken a daemon once.
+  Room for 12 would cover 99.5%, and cost about 19 bytes a hop more than 0.4.1 did. Only a network of over 64 nodes counts hops in its map, and no leaf does. So the egress now tells each poll's hops in four spare bits of its receipt, which costs no message and no byte.
 - **Five bits of TTL seemed enough,** with the egress noticing a larger TTL that had run out. The test with a chain of 65 daemons wants the answer from node 64. From the 31st relay on, the daemon therefore reads the packet's own TTL. The kernel never relays that far.
 - **The test for QUIC on any port** watched first bytes in each queue. It has no stateless form, so it moved to the ingress, which now decides for every queue on the way.
 - **Marking a header as congested** first counted a datagram that it could not read as marked, so CoDel dropped nothing from it. A test of tenants' queues found that.

@@ -216,6 +216,10 @@ impl StreamMeter for Meters<'_> {
         self.traffic.arrived_from(self.now, ingress)
     }
 
+    fn hear_hops(&self, dest: NodeId, hops: Option<std::num::NonZeroU8>) {
+        self.traffic.set_hops(dest, hops);
+    }
+
     fn copies_from(&self, ingress: NodeId) -> Option<neap_core::CopyCount> {
         self.traffic.sessions.copies_from(ingress)
     }

@@ -117,7 +117,7 @@ impl Traffic {
             Body::TurnedBack { ticket, .. } => self.ingress.hear_turned_back(node, ticket),
             Body::Solicit { dest, hop } => self.ingress.hear_solicit(node, from, dest, hop),
             Body::Release(release) => self.ingress.hear_release(node, from, release),
-            Body::Poll(poll) => answer_poll(node, from, &poll),
+            Body::Poll(poll) => answer_poll(node, from, &poll, (MAX_HOPS as u8).saturating_sub(hops_left)),
             Body::Receipt(receipt) => self.ingress.hear_receipt(node, from, &receipt),
             Body::Stranded { is_over } => self.ingress.stranded.hear(node.now, from, is_over),
             Body::PartStranded(part) => self.ingress.stranded.hear_part(node, from, part),

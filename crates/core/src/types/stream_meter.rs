@@ -1,5 +1,7 @@
 //! How the core reads the forwarding plane's counts of streams, blocks and copies.
 
+use std::num::NonZeroU8;
+
 use crate::types::streams::{CopyCount, FlowSent, StreamCount};
 use crate::{BlockQuery, BlockReports, FlowId, InStep, NodeId, Span};
 
@@ -24,6 +26,9 @@ pub trait StreamMeter {
     fn report_blocks(&self, ingress: NodeId, queries: &[BlockQuery]) -> BlockReports;
 
     fn hear_block_reports(&self, dest: NodeId, reports: &BlockReports, clocks: Option<InStep>);
+
+    /// Takes the length of the vector's path to `dest`, as a [receipt](crate::wire::Receipt::hops) has told it.
+    fn hear_hops(&self, _dest: NodeId, _hops: Option<NonZeroU8>) {}
 
     fn copies_from(&self, _ingress: NodeId) -> Option<CopyCount> {
         None

@@ -1,5 +1,7 @@
 //! The two notices by which an ingress learns what has arrived of its traffic.
 
+use std::num::NonZeroU8;
+
 use super::Era;
 use super::blocks::{count, put_count, put_lanes, put_query, put_report, query, reports, unzigzag, zigzag};
 use super::codec::{Decoded, Malformed, Reader, Writer};
@@ -44,6 +46,8 @@ pub struct Receipt {
     pub is_truncated: bool,
     /// `None` if the egress has no virtual clock, or the poll no skew.
     pub clock: Option<FarClock>,
+    /// How many tunnels the poll crossed, up to [`Self::MOST_HOPS`]. Version 0.4.1 neither tells nor relays it.
+    pub hops: Option<NonZeroU8>,
 }
 
 /// What a receipt says of the egress's virtual clock.
@@ -118,6 +122,7 @@ impl Poll {
 
 impl Receipt {
     pub const MOST_SILENT: usize = MAX_HOPS;
+    pub const MOST_HOPS: u8 = 15;
 
     /// Leaves out the last reports until the receipt fits a segment. If even the first is too long, it loses its histogram.
     pub(crate) fn truncate(&mut self) {
@@ -144,7 +149,8 @@ impl Receipt {
         });
         let steps = |age: Span| (age.0 / AGE_STEP.0).min((1 << 14) - 1);
         let cause = self.reports.uncounted.map_or(0, |(_, cause)| cause as u8 + 1);
-        out.push(cause << 2 | u8::from(self.clock.is_some()) << 1 | u8::from(self.is_truncated));
+        let hops = self.hops.map_or(0, NonZeroU8::get);
+        out.push(hops << 4 | cause << 2 | u8::from(self.clock.is_some()) << 1 | u8::from(self.is_truncated));
         if let Some((age, _)) = self.reports.uncounted {
             out.varint(steps(age));
         }
@@ -183,6 +189,7 @@ impl Receipt {
             reports: BlockReports { blocks: reports(body)?, uncounted },
             is_truncated: flags & 1 != 0,
             clock,
+            hops: NonZeroU8::new(flags >> 4),
         })
     }
 }

@@ -218,6 +218,7 @@ impl Dice {
                 uncounted: self.maybe(|it| (age(it), Uncounted::OldRelay)),
             },
             is_truncated: self.flag(),
+            hops: (self.up_to(Receipt::MOST_HOPS.into()) as u8).try_into().ok(),
             clock: self.maybe(|it| FarClock {
                 era: Era { generation: 3, founder: it.node() },
                 steady_for: age(it),

@@ -381,13 +381,14 @@ fn messages() -> Vec<(Message, &'static str)> {
                     uncounted: Some((Span::secs(1), Uncounted::Restart)),
                 },
                 is_truncated: true,
+                hops: 6.try_into().ok(),
                 clock: Some(FarClock {
                     era: Era { generation: 1, founder: dest },
                     steady_for: Span::secs(3),
                     skew: PathSkew { asymmetry: 2, slip: 0 },
                 }),
             })),
-            "13 25 0009 0102 40 06 0a 01 21 64 01 05 10 07 08 01 0102 18 04 00 01 0123 05 64 02 04 63 00 01 01 0e 03 14 09 01",
+            "13 25 0009 0102 40 06 0a 01 21 64 01 05 10 67 08 01 0102 18 04 00 01 0123 05 64 02 04 63 00 01 01 0e 03 14 09 01",
         ),
         (census(CensusBody::Question { flows: true }), "18 07 0009 0102 40 07 02"),
         (

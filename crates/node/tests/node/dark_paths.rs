@@ -169,7 +169,10 @@ fn thin_flow_among_many() -> (Network, StreamId, StreamId) {
 fn a_thin_flow_whose_one_size_is_dropped_leaves_by_itself() {
     let (mut network, thin, other) = thin_flow_among_many();
     // Padding passes, so the tunnel's own checks cannot find the fault first.
-    network.wire(1, 2).drop_if(|it| is_data_for_3(it) && it.bytes.len() == 25 + 28 + 500);
+    network.wire(1, 2).drop_if(|it| {
+        is_data_for_3(it)
+            && DataPacket::parse(&mut it.bytes.clone()).is_ok_and(|it| it.inner.len() == 28 + 500)
+    });
     network.run_for(MINUTE);
     assert_repaired(&network, thin);
     assert!(network[other].longest_wait() < Span::millis(1));

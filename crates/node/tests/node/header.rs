@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use neap_api::control::PeerState;
 use neap_core::{Capabilities, Span};
-use neap_packet::{contents, kind, legacy};
+use neap_packet::{DataPacket, contents, kind, legacy};
 
 use crate::network::{Network, withhold};
 
@@ -41,6 +41,24 @@ fn so_does_a_tenants_on_a_path_of_three() {
     let stream = network.stream(1, 4, FULL);
     network.run_for(Span::secs(3));
     assert_eq!(network.lost(&[stream]), 0);
+}
+
+/// A relay in the kernel hands the daemon a packet that has no slot for it.
+#[test]
+fn after_the_first_poll_a_packet_has_a_slot_for_each_relay_and_one_to_spare() {
+    let mut network = Network::running(10, &Vec::from_iter((1..10).map(|node| (node, node + 1))));
+    let streams = [2, 3, 10].map(|to| network.stream(1, to, 4));
+    network.run_for(Span::secs(5));
+    let slots = Rc::new(Cell::new([None; 11]));
+    let told = slots.clone();
+    network.wire(1, 2).alter(move |it| {
+        if let Ok(packet) = DataPacket::parse(&mut it.bytes) {
+            Cell::as_array_of_cells(&told)[usize::from(packet.header.dest.0)].set(Some(packet.slots.len()));
+        }
+    });
+    network.run_for(Span::secs(1));
+    assert_eq!([2, 3, 10].map(|to| slots.get()[to]), [Some(0), Some(2), Some(9)]);
+    assert_eq!(network.lost(&streams), 0);
 }
 
 #[test]

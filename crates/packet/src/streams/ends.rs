@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::last_seen::LastSeen;
+use super::lengths::Lengths;
 use super::table::Streams;
 
 #[derive(Default)]
@@ -11,4 +12,5 @@ pub(crate) struct Ends {
     pub arrived: Arc<Streams>,
     pub arrived_flows: LastSeen<{ 1 << 16 }>,
     pub low_ttl_flows: LastSeen<{ 1 << 12 }>,
+    pub lengths: Lengths,
 }

@@ -6,6 +6,7 @@
 mod counter;
 mod ends;
 mod last_seen;
+mod lengths;
 mod table;
 
 pub(crate) use self::counter::Counter;

@@ -7,8 +7,8 @@ use crate::header::{Header, ShortTag, Slots, Trail};
 use crate::outgoing::Outgoing;
 use crate::tenant::Tenancy;
 
-/// A packet that follows the vector gets room for this many relays, and as much again from a relay that finds none.
-/// That is enough from a leaf to a leaf, with two relays between their gateways.
+/// A packet that follows the vector gets room for this many relays while its path's length is unknown, and as much again
+/// from a relay that finds none.
 const ROOM: usize = 4;
 
 /// A packet's way to the next node.

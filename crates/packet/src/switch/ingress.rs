@@ -8,7 +8,7 @@ use super::hop::Hop;
 use crate::border::Server;
 use crate::dissect::Dissection;
 use crate::fate::Fate;
-use crate::header::Header;
+use crate::header::{Header, Slots};
 use crate::ip::IpPacket;
 use crate::options::{Options, Stamp};
 use crate::outgoing::{Outgoing, Output};
@@ -51,10 +51,14 @@ impl Switch {
         if !placed.links.is_empty() {
             self.recorder.count_detour(hop.is_ok_and(|hop| hop.on_detour));
         }
-        let hop = match hop {
+        let mut hop = match hop {
             Ok(hop) => hop,
             Err(fate) => return fate,
         };
+        // A path has one relay fewer than it has hops, so this has a slot to spare until the next poll finds a change.
+        if let (Slots::Empty(room @ 1..), Some(hops)) = (&mut hop.slots, self.recorder.hops_to(dest)) {
+            *room = hops.get().into();
+        }
         let (path, stamp) = self.recorder.count_departure(now, &placed, &inner);
         let mut room = [0; Stamp::SIZE];
         let mut options = stamp.map_or(Options::NONE, |stamp| stamp.write(&mut room));

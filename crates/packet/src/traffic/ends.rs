@@ -2,6 +2,7 @@
 //! overlay here, and shows the streams to the core.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU8;
 
 use neap_core::{FlowId, FlowSent, NodeId, PathLabel, Span, StreamCount, StreamId, Time};
 
@@ -45,6 +46,10 @@ impl Traffic {
         self.ends.arrived.is_complete(now).then(|| self.ends.arrived.read(ingress))
     }
 
+    pub fn set_hops(&self, dest: NodeId, hops: Option<NonZeroU8>) {
+        self.ends.lengths.set(dest, hops);
+    }
+
     pub fn flow_sent(&self, now: Time, dest: NodeId, flow: FlowId) -> Option<FlowSent> {
         let may_expire = self.ends.low_ttl_flows.silence(now, flow.digest()) < LOW_TTL_EXCUSES;
         self.flows.sent((dest, flow)).filter(|_| !may_expire && !(dest, flow).is_bucket())
@@ -56,6 +61,12 @@ impl Traffic {
 }
 
 impl Recorder {
+    /// The length of the vector's path to `dest`, if a poll has found it.
+    #[inline]
+    pub(crate) fn hops_to(&self, dest: NodeId) -> Option<NonZeroU8> {
+        self.traffic.ends.lengths.get(dest)
+    }
+
     /// Counts a packet that enters the overlay here. Returns its label, and its stamp if it is to be measured.
     #[inline]
     pub fn count_departure(

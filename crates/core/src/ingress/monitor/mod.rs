@@ -56,8 +56,8 @@ impl Monitor {
     }
 }
 
-/// Tells an ingress what has arrived here.
-pub(crate) fn answer_poll(node: &mut Node<'_>, ingress: NodeId, poll: &Poll) {
+/// Tells an ingress what has arrived here, and how many `hops` its poll took.
+pub(crate) fn answer_poll(node: &mut Node<'_>, ingress: NodeId, poll: &Poll, hops: u8) {
     let Some(meter) = node.meter.streams() else { return };
     let arrived = meter.arrived_from(ingress);
     let unsure = node.runs_late || arrived.is_none();
@@ -69,9 +69,9 @@ pub(crate) fn answer_poll(node: &mut Node<'_>, ingress: NodeId, poll: &Poll) {
     let reports = meter.report_blocks(ingress, &poll.blocks);
     let clock = node.clock.zip(poll.skew).filter(|_| !reports.blocks.is_empty());
     let clock = clock.map(|((era, steady_for), skew)| FarClock { era, steady_for, skew });
-    let (number, urgent) = (poll.number, poll.urgent);
+    let (number, urgent, hops) = (poll.number, poll.urgent, hops.min(Receipt::MOST_HOPS).try_into().ok());
     let mut receipt =
-        Receipt { number, urgent, unsure, streams, silent, reports, is_truncated: false, clock };
+        Receipt { number, urgent, unsure, streams, silent, reports, is_truncated: false, clock, hops };
     receipt.truncate();
     node.notify(ingress, Body::Receipt(receipt));
 }

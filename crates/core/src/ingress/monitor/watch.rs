@@ -307,6 +307,7 @@ impl Watch {
     /// Takes a receipt. Returns how many packets of a [`PathTest`] were sent and lost since the last one.
     pub fn hear_receipt(&mut self, node: &mut Node<'_>, receipt: &Receipt) -> Option<(u32, u32)> {
         self.hear_block_reports(node, receipt);
+        node.meter.streams().inspect(|meter| meter.hear_hops(self.dest, receipt.hops));
         let polled = self.polled.take_if(|_| receipt.number == self.number)?;
         // An egress that has missed a poll may have restarted, and its counts may have passed the old ones since.
         if self.unanswered > 1 {
