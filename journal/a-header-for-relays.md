@@ -41,3 +41,18 @@ The first byte counts the words ahead and the ninth the nodes behind, so the old
 - **Five bits of TTL seemed enough,** with the egress noticing a larger TTL that had run out. The test with a chain of 65 daemons wants the answer from node 64. From the 31st relay on, the daemon therefore reads the packet's own TTL. The kernel never relays that far.
 - **The test for QUIC on any port** watched first bytes in each queue. It has no stateless form, so it moved to the ingress, which now decides for every queue on the way.
 - **Marking a header as congested** first counted a datagram that it could not read as marked, so CoDel dropped nothing from it. A test of tenants' queues found that.
+
+## Measurements
+
+These are of the version with a fixed room of four slots, beside d18e2f61.
+
+| instructions for a packet, by `scripts/count-instructions` | d18e2f61 | this header |
+|---|---|---|
+| both ends | 7,428 | 7,368 |
+| a relay | 3,811 | 4,035 |
+| both ends, with 1,000 tenants | 8,220 | 8,394 |
+| a relay, with 1,000 tenants | 3,969 | 4,149 |
+
+So the daemon's relay did not get cheaper, though it no longer parses the packet. It still takes the header apart and writes it anew, and it seals 8 more bytes. The gain is that the kernel can relay.
+
+A chain of five real daemons was upgraded one node at a time, and then taken back, once over interfaces of 1,420 and once over encrypted tunnels. Each way 22,000 packets crossed, a quarter of them full. None was lost or repeated, all had the right TTL, and `traceroute` showed every node after each of the ten steps.
