@@ -62,6 +62,7 @@ struct RawConfig {
     xdp: Option<Spanned<toml::Value>>,
     #[serde(default)]
     busy_poll: bool,
+    kernel_relay: Option<bool>,
     transit: Option<bool>,
     #[serde(default)]
     drained: bool,
@@ -245,6 +246,7 @@ impl Source<'_> {
             drained: raw.drained,
             xdp: raw.xdp.map_or(Ok(Xdp::Off), |it| self.check("xdp", &it, xdp))?,
             busy_poll: raw.busy_poll,
+            kernel_relay: raw.kernel_relay.unwrap_or(true),
             copy_dscp: raw.copy_dscp.unwrap_or(false),
             classes: self.classes(&raw.class, policy_keys.is_empty().then_some(&tenants))?,
             tenants,

@@ -13,6 +13,7 @@ use neap_history::{Archive, Writer};
 use neap_node::saved::Saved;
 use neap_node::{Asker, ClientId, HistoryQuery, Input, Node, Now, Output, Start};
 use neap_plane::{Plane, Unsent};
+use neap_relay::Director;
 use neap_sys as sys;
 
 use crate::change_log::ChangeLog;
@@ -41,6 +42,7 @@ pub struct Channels {
     pub history: Arc<Archive>,
     pub change_log: Option<ChangeLog>,
     pub notes: Arc<Notes>,
+    pub relay: Director,
 }
 
 pub struct ControlThread {
@@ -126,9 +128,10 @@ impl ControlThread {
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut inputs = Inputs::default();
         while !self.has_exited {
-            self.io.inbox.wait(self.node.deadline() - sys::now());
+            self.io.inbox.wait(self.node.deadline(), self.io.relay.relay());
             self.answer_at_once();
             self.wait_for_forwarding()?;
+            self.io.relay.relay().post_control_packets();
             self.io.inbox.take(&mut inputs);
             self.turn(&mut inputs)?;
         }
@@ -142,6 +145,7 @@ impl ControlThread {
     fn answer_at_once(&mut self) {
         for (question, client) in self.io.inbox.take_questions() {
             self.take_facts(clocks());
+            self.io.relay.report();
             let _ = client.send(self.node.read(sys::now(), &question));
         }
     }
@@ -174,6 +178,7 @@ impl ControlThread {
     fn turn(&mut self, inputs: &mut Inputs) -> anyhow::Result<()> {
         let now = clocks();
         self.take_facts(now);
+        self.io.relay.collect();
         if self.is_saving && self.io.store.is_idle() {
             self.is_saving = false;
             self.give(now, Input::Saved);
@@ -197,7 +202,9 @@ impl ControlThread {
             self.give(now, Input::HistoryAnswer(id, answer));
         }
         self.node.advance(now);
+        self.io.relay.renew(now.time, self.node.grace(now.time));
         self.carry_out_all();
+        self.io.relay.follow();
         if let Some(log) = &mut self.io.change_log {
             log.flush();
         }
@@ -207,6 +214,7 @@ impl ControlThread {
     fn take_command(&mut self, now: Now, command: Command) -> anyhow::Result<()> {
         match command {
             Command::Ask(request, client) => {
+                self.io.relay.report();
                 self.last_client.0 += 1;
                 self.clients.insert(self.last_client, client);
                 self.give(now, Input::Request(self.last_client, request));
@@ -239,7 +247,10 @@ impl ControlThread {
 
     fn carry_out(&mut self, output: Output) {
         match output {
-            Output::Transmit(transmit) => transmit.send(&self.io.plane),
+            Output::Transmit(transmit) => {
+                self.io.relay.follow();
+                transmit.send(&self.io.plane);
+            }
             Output::KeyWork(work) => self.key_workers.add(work),
             Output::Host(request) => self.io.kernel.request(request),
             Output::Answer(client, answer) => drop(self.take_client(client).send(answer)),

@@ -1,15 +1,20 @@
 //! The one queue into the control thread: control packets from the tunnels, and commands from other threads.
 
+use std::io;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use neap_api::control::{Answer, Request};
-use neap_core::Span;
+use neap_core::{Span, Time};
 use neap_node::KeyWorkDone;
 use neap_plane::{Envelope, Mailbox};
+use neap_relay::Relay;
 use neap_tunnel::{Handshake, VisitMessage};
-use parking_lot::{Condvar, Mutex};
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use parking_lot::{Mutex, MutexGuard};
 
 /// Past this many packets the control thread is woken even for hellos that could wait.
 const WAKE_AT: usize = 256;
@@ -44,6 +49,8 @@ pub struct Inputs {
     pub key_work: Vec<KeyWorkDone>,
     pub commands: Vec<Command>,
     urgent: bool,
+    /// The control thread needs the bell to notice that.
+    is_asleep: bool,
 }
 
 impl Inputs {
@@ -52,10 +59,9 @@ impl Inputs {
     }
 }
 
-#[derive(Default)]
 pub struct Inbox {
     inputs: Mutex<Inputs>,
-    wake: Condvar,
+    bell: EventFd,
 }
 
 impl Mailbox for Inbox {
@@ -73,9 +79,7 @@ impl Mailbox for Inbox {
         inputs.bytes.extend_from_slice(datagram);
         inputs.packets.push((envelope, start..start + datagram.len()));
         if !can_wait || inputs.packets.len() >= WAKE_AT {
-            inputs.urgent = true;
-            drop(inputs);
-            self.wake.notify_one();
+            self.wake(inputs);
         }
         true
     }
@@ -84,9 +88,7 @@ impl Mailbox for Inbox {
         let mut inputs = self.inputs.lock();
         let room = inputs.handshakes.len() < HANDSHAKES;
         inputs.handshakes.extend(room.then_some(handshake));
-        inputs.urgent = true;
-        drop(inputs);
-        self.wake.notify_one();
+        self.wake(inputs);
         room
     }
 
@@ -94,37 +96,55 @@ impl Mailbox for Inbox {
         let mut inputs = self.inputs.lock();
         let room = inputs.visits.len() < VISIT_MESSAGES;
         inputs.visits.extend(room.then_some(message));
-        inputs.urgent = true;
-        drop(inputs);
-        self.wake.notify_one();
+        self.wake(inputs);
         room
     }
 }
 
 impl Inbox {
+    pub fn new() -> io::Result<Self> {
+        let bell = EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?;
+        Ok(Self { inputs: Mutex::default(), bell })
+    }
+
     pub fn command(&self, command: Command) {
         let mut inputs = self.inputs.lock();
         inputs.commands.push(command);
-        inputs.urgent = true;
-        drop(inputs);
-        self.wake.notify_one();
+        self.wake(inputs);
     }
 
     pub fn key_work_done(&self, done: KeyWorkDone) {
         let mut inputs = self.inputs.lock();
         inputs.key_work.push(done);
-        inputs.urgent = true;
-        drop(inputs);
-        self.wake.notify_one();
+        self.wake(inputs);
     }
 
-    /// Sleeps until something urgent is queued, or for `limit`.
-    pub fn wait(&self, limit: Span) {
-        self.wake.wait_while_for(
-            &mut self.inputs.lock(),
-            |inputs| !inputs.urgent,
-            Duration::from_micros(limit.0),
-        );
+    fn wake(&self, mut inputs: MutexGuard<'_, Inputs>) {
+        inputs.urgent = true;
+        if std::mem::take(&mut inputs.is_asleep) {
+            drop(inputs);
+            let _ = self.bell.write(1);
+        }
+    }
+
+    /// Sleeps until something urgent is queued, or until the `deadline`. The kernel's relay has queued all that it has by then.
+    pub fn wait(&self, deadline: Time, relay: &Relay) {
+        loop {
+            relay.post_control_packets();
+            let (left, mut inputs) = (deadline - neap_sys::now(), self.inputs.lock());
+            if inputs.urgent || left == Span::ZERO {
+                return;
+            }
+            inputs.is_asleep = true;
+            drop(inputs);
+            let files = [self.bell.as_fd(), relay.control_ring().unwrap_or(self.bell.as_fd())];
+            let mut files = files.map(|file| PollFd::new(file, PollFlags::POLLIN));
+            let _ = ppoll(&mut files, Some(Duration::from_micros(left.0).into()), None);
+            self.inputs.lock().is_asleep = false;
+            if files[0].any() != Some(false) {
+                let _ = self.bell.read();
+            }
+        }
     }
 
     /// Replaces `inputs` with all that is queued. The buffers go back and forth, so nothing is allocated.
@@ -160,14 +180,14 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
-    use neap_core::{Arrival, Count, LinkId, Time};
+    use neap_core::{Arrival, Count, LinkId};
     use neap_packet::path::Path;
 
     use super::*;
 
     #[test]
     fn a_flood_on_one_link_leaves_room_for_the_others() {
-        let inbox = Inbox::default();
+        let inbox = Inbox::new().unwrap();
         let arrival = Arrival { at: Time(0), data: Count::default() };
         let path = Path::to("[::1]:1".parse().unwrap(), 0);
         let on = |link| Envelope { link: LinkId(link), serial: 0, path, keys: 0, arrival };

@@ -3,8 +3,8 @@
 //! Meanwhile the device keeps its carrier, so programs get no errors, and what they send waits in its queue. The next
 //! daemon takes the device over with those packets. If none comes, the keeper exits and the guards apply.
 //!
-//! A keeper outlives an upgrade, so what passes between it and a daemon must stay as it is: the device and then the two
-//! files of the [`Notes`], each with one byte.
+//! A keeper outlives an upgrade, so what passes between it and a daemon must stay as it is: the device, the two
+//! files of the [`Notes`] and then the [attachments](neap_relay::Attachments) of the kernel's relay, each with one byte.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -83,8 +83,16 @@ fn is_trusted(stream: &UnixStream) -> bool {
     user.is_ok_and(|user| user.is_root() || user == Uid::effective())
 }
 
-/// The device and the notes of the last run, if its keeper still has them. That keeper has then let go of them.
-pub fn take_over() -> Option<(OwnedFd, Option<Inheritance>)> {
+/// What a keeper has held for this daemon.
+#[derive(Default)]
+pub struct Kept {
+    pub device: Option<OwnedFd>,
+    pub inheritance: Option<Inheritance>,
+    pub attachments: Option<OwnedFd>,
+}
+
+/// What the last run has left, if its keeper still has that. The keeper has then let go of it.
+pub fn take_over() -> Option<Kept> {
     let sockets = fs::read("/proc/self/net/unix").unwrap_or_default();
     let sockets = String::from_utf8_lossy(&sockets);
     let names = sockets.split_ascii_whitespace().filter_map(|word| word.strip_prefix('@'));
@@ -93,7 +101,7 @@ pub fn take_over() -> Option<(OwnedFd, Option<Inheritance>)> {
 }
 
 /// It waits for no program of another user's.
-fn take_from(name: &str) -> Option<(OwnedFd, Option<Inheritance>)> {
+fn take_from(name: &str) -> Option<Kept> {
     let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None).ok()?;
     socket.connect(&SockAddr::unix(format!("\0{name}")).ok()?).ok()?;
     let mut keeper = Some(UnixStream::from(OwnedFd::from(socket))).filter(is_trusted)?;
@@ -101,13 +109,14 @@ fn take_from(name: &str) -> Option<(OwnedFd, Option<Inheritance>)> {
     keeper.set_read_timeout(Some(ANSWER_WITHIN)).ok()?;
     let device = descriptors::receive(keeper.as_fd()).ok()?;
     let notes = [(); 2].map(|()| descriptors::receive(keeper.as_fd()));
+    let attachments = descriptors::receive(keeper.as_fd()).ok();
     let _ = keeper.read(&mut [0]);
-    Some((device, Inheritance::read(notes).ok()))
+    Some(Kept { device: Some(device), inheritance: Inheritance::read(notes).ok(), attachments })
 }
 
 /// Starts a keeper, and a thread that starts another whenever there is none.
-pub fn maintain(device: OwnedFd, notes: Arc<Notes>) -> io::Result<()> {
-    let mut keeper = start(device.as_fd(), &notes).inspect_err(|error| {
+pub fn maintain(device: OwnedFd, notes: Arc<Notes>, attachments: OwnedFd) -> io::Result<()> {
+    let mut keeper = start(device.as_fd(), &notes, attachments.as_fd()).inspect_err(|error| {
         tracing::warn!("a restart will give programs errors for a moment: cannot start the keeper: {error}");
     });
     let watch = move || {
@@ -125,19 +134,23 @@ pub fn maintain(device: OwnedFd, notes: Arc<Notes>) -> io::Result<()> {
             if stop::has_begun() {
                 return;
             }
-            keeper = start(device.as_fd(), &notes);
+            keeper = start(device.as_fd(), &notes, attachments.as_fd());
         }
     };
     thread::Builder::new().name("keeper".into()).spawn(watch).map(drop)
 }
 
 /// The keeper takes the daemon to be gone when the stream is closed.
-fn start(device: BorrowedFd<'_>, notes: &Notes) -> io::Result<(UnixStream, Child)> {
+fn start(
+    device: BorrowedFd<'_>,
+    notes: &Notes,
+    attachments: BorrowedFd<'_>,
+) -> io::Result<(UnixStream, Child)> {
     let bind = |name: &str| UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?);
     let listener =
         bind(NAME).or_else(|_| bind(&format!("{NAME}/{:x}", getrandom::u64().map_err(io::Error::other)?)))?;
     let (ours, theirs) = UnixStream::pair()?;
-    for file in [device, listener.as_fd(), notes.handover.as_fd(), notes.connections.as_fd()] {
+    for file in [device, listener.as_fd(), notes.handover.as_fd(), notes.connections.as_fd(), attachments] {
         descriptors::send(ours.as_fd(), file)?;
     }
     let mut command = Command::new("/proc/self/exe");
@@ -161,9 +174,11 @@ pub fn keep() -> anyhow::Result<()> {
     SigSet::from(Signal::SIGHUP).thread_set_mask()?;
     let _ = leave_file_systems();
     let mut daemon = io::stdin();
-    let mut device = File::from(descriptors::receive(daemon.as_fd())?);
-    let listener = UnixListener::from(descriptors::receive(daemon.as_fd())?);
-    let notes = [descriptors::receive(daemon.as_fd())?, descriptors::receive(daemon.as_fd())?];
+    let [device, listener, handover, connections, attachments] =
+        [(); _].map(|()| descriptors::receive(daemon.as_fd()));
+    // Closing the attachments may take seconds. In this order they are closed last.
+    let notes = [handover?, connections?, attachments?];
+    let (mut device, listener) = (File::from(device?), UnixListener::from(listener?));
     let _ = daemon.read(&mut [0]);
     let (gone, was_killed) = (sys::now(), fstat(&notes[0])?.st_size == 0);
     while sys::now() < gone + KEEP_FOR {

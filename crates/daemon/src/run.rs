@@ -10,11 +10,12 @@ use std::{io, panic, process, thread};
 use anyhow::Context;
 use neap_api::control::DEFAULT_SOCKET;
 use neap_api::text::Plain;
-use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT};
+use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT, Xdp};
 use neap_history::Archive;
 use neap_io::socket::{self, Device, Sockets, Supervisor};
 use neap_packet::Traffic;
 use neap_plane::{Plane, Snapshot, Unsent};
+use neap_relay::{Attachments, Director, Loader};
 
 use crate::change_log::ChangeLog;
 use crate::control::{Channels, ControlThread};
@@ -26,8 +27,9 @@ use crate::state::Store;
 
 /// Runs the daemon until SIGTERM or SIGINT. It takes over the process: its signals, its log and its panics.
 pub fn run(file: &Path) -> anyhow::Result<()> {
-    kernel::signals().thread_block()?;
-    let inbox = Arc::new(Inbox::default());
+    (kernel::signals() | crate::stop::signals()).thread_block()?;
+    let loader = Loader::spawn()?;
+    let inbox = Arc::new(Inbox::new()?);
     let to_close = Arc::new(OnceLock::new());
     crate::stop::on_signal(inbox.clone(), to_close.clone())?;
     // A core dump would hold the keys.
@@ -50,7 +52,9 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let change_log = config.change_log.as_deref().map_or(Ok(None), |path| change_log(path, &config))?;
     let notes = Arc::new(keeper::Notes::new().context("cannot make a file in memory; allow memfd_create")?);
     crate::holder::maintain()?;
-    let (kept, inheritance) = keeper::take_over().unzip();
+    let keeper::Kept { device: kept, inheritance, attachments } = keeper::take_over().unwrap_or_default();
+    let attachments = attachments.map_or_else(Attachments::new, |file| Ok(file.into()))?;
+    let attachments_file = attachments.as_fd().try_clone_to_owned()?;
     kernel::rename_former_device(&config.device)?;
     let mut kept = kept.map(Device::from);
     let device = Device::create(&config.device, &mut kept).with_context(|| {
@@ -64,7 +68,6 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     config.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
 
     let mut frames = Vec::new();
-    let inheritance = inheritance.flatten();
     let prefixes = inheritance.as_ref().and_then(|it| neap_node::handed_over_prefixes(&it.handover));
     let empty_device = || frames.extend(kept.into_iter().flat_map(|former| former.empty()));
     let (store, state) = Store::of(&config);
@@ -82,17 +85,26 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let metrics = metrics_listener(config.metrics)?;
     let plane = Arc::new(Plane::new(Snapshot::empty(&config), sockets.clone(), inbox.clone()));
     plane.listen(&config)?;
+    let relay = loader.start(plane.clone(), attachments, reason_against_kernel_relay(&config));
     let history_dir = config.state_dir.as_ref().map(|dir| dir.join(neap_config::history_dir(config.id)));
     let history = Arc::new(Archive::new(history_dir.as_deref()));
     let daemon =
         Daemon { inbox, kernel: kernel_thread.shared.clone(), store, history, at_disk: Arc::default() };
     let Daemon { inbox, kernel, store, history, .. } = daemon.clone();
-    let channels =
-        Channels { inbox, plane: plane.clone(), kernel, store, history, change_log, notes: notes.clone() };
+    let channels = Channels {
+        inbox,
+        plane: plane.clone(),
+        kernel,
+        store,
+        history,
+        change_log,
+        notes: notes.clone(),
+        relay: Director::new(relay.clone()),
+    };
     let (control, unsent) = ControlThread::new(channels, state.node, inheritance)?;
     device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
     // A daemon that cannot start must not keep the guards from applying, so this comes after all that can fail.
-    keeper::maintain(device.as_fd().try_clone_to_owned()?, notes)?;
+    keeper::maintain(device.as_fd().try_clone_to_owned()?, notes, attachments_file)?;
     crate::policy_file::set_aside_if_dropped(&config);
     let (inbox, store, traffic) = (daemon.inbox.clone(), daemon.store.clone(), plane.traffic.clone());
     spawn("sweep", &inbox, move |_| sweep(&traffic))?;
@@ -101,12 +113,20 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         thread::Builder::new().name("xdp".into()).spawn(|| supervisor.run())?;
         to_close.get_or_init(|| sockets.clone());
     }
-    spawn("forward", &inbox, move |_| socket::run(shared, sockets, device, unsent, config.busy_poll))?;
+    spawn("forward", &inbox, move |_| socket::run(shared, sockets, relay, device, unsent, config.busy_poll))?;
     spawn("state", &inbox, move |_| store.keep_saving())?;
     let shared = plane.clone();
     spawn("kernel", &inbox, move |_| kernel_thread.run(take_over, &shared))?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon, &plane)?))?;
     control.run()
+}
+
+fn reason_against_kernel_relay(config: &Config) -> Option<&'static str> {
+    match config {
+        Config { kernel_relay: false, .. } => Some("kernel_relay = false"),
+        Config { xdp: Xdp::Both, .. } => Some("xdp = \"both\" takes the packets first"),
+        _ => None,
+    }
 }
 
 /// Sweeps the tables of flows and senders for ever. With tens of thousands of flows that would hold up routing.

@@ -23,12 +23,14 @@ pub fn has_begun() -> bool {
     HAS_BEGUN.load(Relaxed)
 }
 
-/// Call it before any other thread starts, so that none of them takes these signals.
+/// Block these before any thread starts, so that none of the others takes them.
+pub fn signals() -> SigSet {
+    SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT])
+}
+
 pub fn on_signal(inbox: Arc<Inbox>, sockets: Arc<OnceLock<Arc<Sockets>>>) -> io::Result<()> {
-    let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
-    signals.thread_block()?;
     let stop = move || {
-        signals.wait().expect("the signals are valid");
+        signals().wait().expect("the signals are valid");
         HAS_BEGUN.store(true, Relaxed);
         let end = neap_sys::now() + STOP_WITHIN;
         sockets.get().inspect(|it| it.close_fast_path());

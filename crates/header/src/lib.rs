@@ -10,6 +10,7 @@
 
 pub mod ecn;
 mod fixed;
+pub mod step;
 
 pub use fixed::{Fields, Fixed, FlowLabel, FlowProtocol, LARGE_TTL, Rule, options_offset};
 

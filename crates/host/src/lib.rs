@@ -21,6 +21,7 @@ mod egress;
 mod exit;
 mod fence;
 mod hairpin;
+pub mod ingress_block;
 mod intent;
 mod interfaces;
 mod leftovers;

@@ -81,8 +81,14 @@ impl Netlink {
         let mut requests = requests.into_iter().zip(0..).peekable();
         let (mut bytes, mut last) = (Vec::new(), None);
         while let Some((request, position)) = requests.next() {
-            let creates =
-                matches!(request, Message::NewRoute(_) | Message::NewAddress(_) | Message::NewLink(_));
+            let creates = matches!(
+                request,
+                Message::NewRoute(_)
+                    | Message::NewAddress(_)
+                    | Message::NewLink(_)
+                    | Message::NewQdisc(_)
+                    | Message::NewFilter(_)
+            );
             // Failures are always answered, so one acknowledgement, of the last request, ends the batch.
             let ack = if requests.peek().is_none() { NLM_F_ACK } else { 0 };
             encode(request, ack | if creates { NLM_F_CREATE | rivals } else { 0 }, position, &mut bytes)?;

@@ -161,6 +161,11 @@ impl Node {
         }
     }
 
+    /// As [`Router::grace`](neap_core::Router::grace).
+    pub fn grace(&self, now: Time) -> Span {
+        self.cx.router.grace(now)
+    }
+
     /// Answers a request that [only reads](Request::only_reads), without a turn.
     pub fn read(&self, now: Time, question: &Request) -> Answer {
         self.view().read(now, question)

@@ -15,6 +15,7 @@ use neap_packet::{Offer, kind};
 
 use crate::backend::Backend;
 use crate::backlog::Datagrams;
+use crate::kernel_relay::Heard;
 use crate::mailbox::Envelope;
 use crate::outbox::Outbox;
 use crate::plane::Plane;
@@ -39,6 +40,8 @@ pub struct Batch {
     bytes: Vec<u8>,
     outbox: Outbox,
     joiner: Joiner,
+    /// What the kernel's relay is to learn once the batch is finished.
+    pub heard: Heard,
 }
 
 impl Batch {
@@ -69,6 +72,10 @@ impl Batch {
         );
     }
 
+    pub fn has_control_packets(&self) -> bool {
+        !self.bytes.is_empty()
+    }
+
     /// Counts what arrived, and posts the control packets. They have then been [read](crate::Control::has_read).
     pub fn count(&mut self, plane: &Plane) {
         let snapshot = self.snapshot.as_ref().expect("the batch has begun");
@@ -77,7 +84,8 @@ impl Batch {
             match arrived {
                 Arrived::Data { packets, bytes } => tunnel.meter.received.add(packets, bytes),
                 Arrived::Control { path, keys, at, bytes } => {
-                    let arrival = Arrival { at, data: tunnel.meter.received.get() };
+                    let arrival =
+                        Arrival { at, data: tunnel.meter.note_control(&path, &self.bytes[bytes.clone()]) };
                     let (envelope, datagram) =
                         (Envelope { link, serial: tunnel.serial, path, keys, arrival }, &self.bytes[bytes]);
                     if !is_control(datagram) {
@@ -89,6 +97,7 @@ impl Batch {
                     }
                 }
             }
+            self.heard.add(tunnel);
         }
     }
 

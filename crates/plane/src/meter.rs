@@ -1,8 +1,8 @@
 //! The counters that forwarding writes and the control thread reads.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
 use neap_core::{
     BlockQuery, BlockReports, Count, Flow, FlowId, FlowSent, InStep, LinkId, Meter, NodeId, Queued, Sender,
@@ -14,11 +14,14 @@ use crate::backlog::Backlog;
 use crate::echo::Echoes;
 use crate::marks::Marks;
 use crate::totals::bump;
+use crate::wait_tail::WaitTail;
 
 #[derive(Default)]
 pub struct Counter {
     packets: AtomicU64,
     bytes: AtomicU64,
+    /// What the kernel has relayed.
+    pub(crate) in_kernel: OnceLock<&'static neap_bpf::Counter>,
 }
 
 impl Counter {
@@ -28,7 +31,12 @@ impl Counter {
     }
 
     pub fn get(&self) -> Count {
-        Count { packets: self.packets.load(Relaxed), bytes: self.bytes.load(Relaxed) }
+        self.with(self.in_kernel.get().map_or([0; 2], |counter| counter.get()))
+    }
+
+    /// The daemon's own count, plus so many packets and bytes.
+    pub(crate) fn with(&self, [packets, bytes]: [u64; 2]) -> Count {
+        Count { packets: self.packets.load(Relaxed) + packets, bytes: self.bytes.load(Relaxed) + bytes }
     }
 }
 
@@ -41,6 +49,7 @@ pub struct Waits {
     /// When the last stall began and ended.
     stalled_from: AtomicU64,
     stalled_until: AtomicU64,
+    pub tail: WaitTail,
 }
 
 /// A shorter wait for a thread is no stall.
@@ -119,6 +128,8 @@ pub struct LinkMeter {
     pub carries: AtomicUsize,
     /// Until this time the link's receive queue counts as having lately refused data.
     pub shed_until: AtomicU64,
+    /// Its part of the memory that is shared with the kernel's relay.
+    pub(crate) in_kernel: OnceLock<&'static neap_bpf::Link>,
 }
 
 impl LinkMeter {

@@ -13,7 +13,7 @@ use neap_packet::{DataPacket, contents, ecn, legacy, pieces};
 use neap_tunnel::{self as secure, Lease};
 
 use crate::backend::{Backend, Transmit, count_within};
-use crate::repeats::{Likeness, NUMBER, Repeats};
+use crate::repeats::{Likeness, NUMBER, Repeats, counted_number};
 use crate::totals::{Totals, bump};
 use crate::tunnel::{Tunnel, Tunnels};
 
@@ -96,15 +96,16 @@ impl LinkBuffer {
     fn append_unique(
         &mut self,
         tunnel: &Tunnel,
-        repeats: &Repeats,
+        (repeats, least): (&Repeats, Likeness),
         tos: u8,
         write: impl FnOnce(&mut Vec<u8>),
     ) {
         let start = self.bytes.len();
         write(&mut self.bytes);
-        match repeats.send(&mut self.bytes[start..]) {
+        match repeats.send(&mut self.bytes[start..]).max(least) {
             Likeness::Unique => {}
             likeness if !tunnel.is_too_large(self.bytes.len() - start + NUMBER) => {
+                self.volume += counted_number(&self.bytes[start..]);
                 self.bytes.extend(repeats.next_number(likeness));
             }
             Likeness::Doubtful => {}
@@ -119,14 +120,18 @@ impl LinkBuffer {
     /// Puts the datagram at the end of the bytes into a run.
     fn extend_runs(&mut self, tunnel: &Tunnel, tos: u8) {
         let (start, end) = (self.runs.last().map_or(0, |run| run.bytes.end), self.bytes.len());
-        let size = end - start;
-        match self.runs.last_mut().filter(|run| run.tos == tos && !tunnel.no_gso.load(Relaxed)) {
+        let (size, hop_limit) = (end - start, tunnel.hop_limit_for(&self.bytes[start..]));
+        match self
+            .runs
+            .last_mut()
+            .filter(|run| (run.tos, run.hop_limit) == (tos, hop_limit) && !tunnel.no_gso.load(Relaxed))
+        {
             Some(run) if can_extend(run, size) => run.bytes.end = end,
             Some(run) if tunnel.session.is_none() && can_lead(run, &mut self.bytes) => {
                 self.bytes[run.bytes.start..].rotate_right(size);
                 (run.stride, run.bytes.end) = (size, end);
             }
-            _ => self.runs.push(Run { tos, stride: size, bytes: start..end }),
+            _ => self.runs.push(Run { tos, hop_limit, stride: size, bytes: start..end }),
         }
     }
 
@@ -186,6 +191,8 @@ pub struct Outbox {
     places: Vec<Option<u16>>,
     /// Small packets are bundled even on links that are not busy themselves.
     pub is_node_busy: bool,
+    /// That of the packet which is being relayed, as it came. Its twin may have been relayed by the kernel, unseen.
+    pub(crate) likeness: Likeness,
     /// A datagram that is being cut.
     whole: Vec<u8>,
 }
@@ -218,7 +225,7 @@ impl Outbox {
                     taken += parity.len() + tunnel.overhead();
                 }
             } else if let Some(repeats) = tunnel.repeats() {
-                buffer.append_unique(tunnel, repeats, tos, write);
+                buffer.append_unique(tunnel, (repeats, self.likeness), tos, write);
             } else {
                 buffer.append(tunnel, tos, write);
             }
@@ -384,7 +391,7 @@ mod tests {
 
     #[test]
     fn a_run_ends_at_a_change_of_size_or_the_kernels_limits() {
-        let run = |stride, length: usize| Run { tos: 0, stride, bytes: 7..7 + length };
+        let run = |stride, length: usize| Run { tos: 0, hop_limit: None, stride, bytes: 7..7 + length };
         assert!(can_extend(&run(100, 200), 100));
         assert!(can_extend(&run(100, 200), 60));
         assert!(!can_extend(&run(100, 200), 101));
@@ -401,7 +408,8 @@ mod tests {
             bytes
         };
         let leads = |before: &[Vec<u8>], last: Vec<u8>| {
-            let run = Run { tos: 0, stride: before[0].len(), bytes: 3..3 + before.concat().len() };
+            let run =
+                Run { tos: 0, hop_limit: None, stride: before[0].len(), bytes: 3..3 + before.concat().len() };
             can_lead(&run, &mut [vec![0; 3], before.concat(), last].concat())
         };
         assert!(leads(&[datagram(1, 60)], datagram(2, 90)));

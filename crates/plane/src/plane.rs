@@ -9,12 +9,12 @@ use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use anyhow::Context;
 use arc_swap::ArcSwap;
-use neap_api::control::XdpStatus;
+use neap_api::control::{KernelRelay, XdpStatus};
 use neap_config::Config;
 use neap_core::{LinkId, OVERRUN_TOLD_FOR, Span, Time};
 use neap_packet::Traffic;
 use neap_packet::path::{LISTENING, Path, SPARES};
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use crate::backend::{Control, Received};
 use crate::mailbox::Mailbox;
@@ -46,6 +46,8 @@ pub struct Plane {
     /// Whether the host's packets are still taken. Each batch holds this for reading until it is handed in.
     reads_host: RwLock<bool>,
     pub(crate) pacer: Pacer,
+    /// For `neap status`.
+    pub kernel_relay: Mutex<Option<KernelRelay>>,
 }
 
 /// Shows that a batch is being routed. Take it before the batch begins, and keep it until that is finished, or has been
@@ -74,6 +76,7 @@ impl Plane {
             waiting: Waiting::new(io.clone()),
             reads_host: true.into(),
             pacer: Pacer::new(),
+            kernel_relay: Mutex::default(),
             io,
         }
     }
@@ -170,7 +173,7 @@ impl Plane {
     }
 
     /// The snapshot, and until when it is good. In this order, a new time never goes with an old table.
-    pub(crate) fn load(&self) -> (Time, Arc<Snapshot>) {
+    pub fn load(&self) -> (Time, Arc<Snapshot>) {
         (Time(self.good_until.load(Acquire)), self.snapshot.load_full())
     }
 

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use foldhash::quality::FixedState;
 use neap_core::wire::{Packet, Padding};
-use neap_packet::{IpPacket, contents};
+use neap_packet::{IpPacket, contents, legacy};
 
 /// The size of a twin's number.
 pub(crate) const NUMBER: usize = 2;
@@ -35,8 +35,9 @@ impl Places {
 }
 
 /// Whether a datagram is to be made unlike the others.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Likeness {
+    #[default]
     Unique,
     /// It follows a twin, and gets a number if there is room for one.
     Doubtful,
@@ -99,6 +100,11 @@ impl Repeats {
     pub fn is_repeat(&self, datagram: &mut [u8]) -> bool {
         fingerprint(datagram).is_some_and(|it| self.arrived.of(it).swap(it, Relaxed) == it)
     }
+}
+
+/// What a number adds to a datagram in both ends' counts. The kernel's relay counts all bytes, and version 0.4.1 leaves these out.
+pub(crate) fn counted_number(datagram: &[u8]) -> usize {
+    if legacy::is_old(datagram) { 0 } else { NUMBER }
 }
 
 /// The datagram without its number, if it has one.

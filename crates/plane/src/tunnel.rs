@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
+use neap_bpf::OUTER_HEADERS;
 use neap_config::PORT;
 use neap_core::{LinkId, NodeId, Table};
 use neap_packet::bundle;
@@ -17,9 +18,6 @@ use parking_lot::Mutex;
 use crate::dscp_allowance::DscpAllowance;
 use crate::meter::LinkMeter;
 use crate::repeats::Repeats;
-
-/// The IPv6 and UDP headers around every datagram.
-pub const OUTER_HEADERS: usize = 48;
 
 /// What a link keeps about large and repeated datagrams, through every snapshot.
 #[derive(Default)]

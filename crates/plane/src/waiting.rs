@@ -103,6 +103,11 @@ impl Waiting {
         self.is_moving.load(SeqCst)
     }
 
+    /// Whether any packet waits.
+    pub fn is_in_use(&self) -> bool {
+        self.in_use.load(SeqCst)
+    }
+
     /// Gives the lines news of their room, and takes the nodes for which they want some.
     pub fn exchange_room(&self, answers: BTreeMap<NodeId, Room>) -> BTreeSet<NodeId> {
         let mut mail = self.mail.lock();

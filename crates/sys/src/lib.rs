@@ -1,8 +1,12 @@
 //! The system layer: the clock, and the only `unsafe` in the daemon.
 
 #[allow(unsafe_code)]
+pub mod bpf;
+#[allow(unsafe_code)]
 pub mod descriptors;
 pub mod journal;
+#[allow(unsafe_code)]
+pub mod scheduling;
 #[allow(unsafe_code)]
 mod sync;
 #[allow(unsafe_code)]

@@ -167,7 +167,8 @@ pub fn render(status: &Status, peers: &[Peer], sla: &[Series]) -> String {
     page.single("uptime_seconds", "How long the daemon has run.", status.uptime_s);
     page.single("transit", "Whether this node relays other nodes' packets.", status.transit);
     page.single("drained", "Whether this node is drained.", status.drained);
-    page.single("host_delay_seconds", "How long packets wait for a processor.", status.host_delay_ms / 1e3);
+    let wait = status.host_delay_ms.max(status.wait_p99_ms) / 1e3;
+    page.single("host_delay_seconds", "How long the slowest 1% of packets wait for a processor.", wait);
     page.single("last_reload_successful", "0 if the last reload was refused.", status.reload_error.is_none());
     let policy = status.policy.as_ref();
     page.single(
@@ -228,6 +229,14 @@ pub fn render(status: &Status, peers: &[Peer], sla: &[Series]) -> String {
         status.undelivered.len() as f64,
     );
 
+    if let Some(relay) = &status.kernel_relay {
+        page.single("kernel_relay_tunnels", "Tunnels from which the kernel relays.", relay.tunnels as f64);
+        page.single(
+            "kernel_relayed_packets_total",
+            "Packets that the kernel has relayed.",
+            relay.packets as f64,
+        );
+    }
     if let Some(xdp) = &status.xdp {
         let tunnels = [("out", xdp.sending), ("in", xdp.receiving)];
         let tunnels = tunnels.map(|(direction, count)| (label("direction", direction), count as f64));

@@ -105,6 +105,9 @@ pub struct Status {
     pub unused_table: Option<u32>,
     /// Why the host has no seal, if the daemon cannot write it to nftables.
     pub unsealed: Option<String>,
+    /// Daemons of version 0.4.1 have none.
+    #[serde(default)]
+    pub kernel_relay: Option<KernelRelay>,
     /// The fast path, if the configuration turns it on.
     pub xdp: Option<XdpStatus>,
     #[serde(default)]
@@ -119,6 +122,9 @@ pub struct Status {
     /// How long packets lie here before a processor forwards them. It is zero on an ordinary host.
     #[serde(default)]
     pub host_delay_ms: f64,
+    /// The 99th percentile of the waits in the last few seconds, of the packets that the daemon has read from tunnels.
+    #[serde(default)]
+    pub wait_p99_ms: f64,
     /// Why the last reload was refused, if it was.
     pub reload_error: Option<String>,
     pub peers: usize,
@@ -148,6 +154,17 @@ pub struct Status {
     #[serde(default)]
     pub tenants: tenants::Tenants,
     pub counters: Counters,
+}
+
+/// How much of the relaying the kernel does. The daemon does the rest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KernelRelay {
+    /// The number of tunnels that the kernel takes packets from.
+    pub tunnels: usize,
+    /// The packets that it has relayed since the daemon's start. They count as `relayed` too.
+    pub packets: u64,
+    /// Why it does not take packets from every tunnel that is up.
+    pub reasons: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

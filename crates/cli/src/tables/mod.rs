@@ -52,6 +52,14 @@ pub fn status(status: &Status) -> String {
     let slow = host_delay(status.host_delay_ms).map(|wait| ("slow host", wait));
     let tenants =
         status.tenants.digest.as_ref().map(|_| ("tenants", status.tenants.listed.len().to_string()));
+    let relay = status.kernel_relay.iter().filter(|_| !status.never_transit).flat_map(|relay| {
+        let in_kernel = format!(
+            "from {} of {} tunnels; {} packets so far",
+            relay.tunnels, status.peers_up, relay.packets
+        );
+        let reasons = relay.reasons.iter().map(|reason| ("daemon relays", reason.clone()));
+        (relay.tunnels > 0).then_some(("kernel relays", in_kernel)).into_iter().chain(reasons)
+    });
     let xdp = status.xdp.iter().flat_map(|xdp| {
         let tunnels =
             ("xdp", format!("tunnels that send by it: {}; that receive: {}", xdp.sending, xdp.receiving));
@@ -60,7 +68,13 @@ pub fn status(status: &Status) -> String {
     let node = format!("{} (id {})", Plain(&status.name), status.id);
     let facts = table(
         ["node", &node],
-        facts.into_iter().chain(tenants).chain(slow).chain(xdp).map(|(name, value)| [name.into(), value]),
+        facts
+            .into_iter()
+            .chain(tenants)
+            .chain(slow)
+            .chain(relay)
+            .chain(xdp)
+            .map(|(name, value)| [name.into(), value]),
     );
     let counters = status.counters.named().into_iter().filter(|&(_, total)| total != 0);
     let counters = table(["COUNTER", ">TOTAL", ""], counters.map(counter_row));

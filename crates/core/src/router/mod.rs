@@ -157,6 +157,11 @@ impl Router {
         }
     }
 
+    /// How much longer than usual the neighbours are asked to wait for this node, because its host runs late.
+    pub fn grace(&self, now: Time) -> Span {
+        self.grace.at(now)
+    }
+
     fn asked_grace(&self, now: Time) -> Asked {
         self.grace.asked(now, self.links_in_use)
     }

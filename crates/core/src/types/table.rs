@@ -1,11 +1,9 @@
-//! The forwarding table and the decision made for every data packet.
-//!
-//! Loop freedom rests on one rule here: a packet is never sent to a node on its *trail*, the list of visited
-//! nodes that it carries. The rule needs no timing and no agreement between nodes, and applies on a detour as
-//! it does on the distance vector's path.
+//! The forwarding table. [`neap_header::step`] decides by it, and has the rule that loop freedom rests on.
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
+
+use neap_header::step::{self, Hop, Refusal, Routes};
 
 use crate::{Capabilities, EpochTag, FlowId, FlowKind, LinkId, NodeId, PathId, Rate, Span};
 
@@ -237,6 +235,15 @@ impl Table {
         self.entry(dest)?.next_hop
     }
 
+    /// The destinations that have another next hop than in an `earlier` table of this router's.
+    pub fn changed_next_hops(&self, earlier: &Self) -> impl Iterator<Item = NodeId> {
+        let page = |table: &Self, number| table.pages.get(number).and_then(Option::as_ref).map(Arc::as_ptr);
+        let pages = (0..self.pages.len().max(earlier.pages.len()))
+            .filter(move |&it| page(self, it) != page(earlier, it));
+        let dests = pages.flat_map(|number| number * PAGE..(number + 1) * PAGE).map(|id| NodeId(id as u16));
+        dests.filter(|&dest| self.next_hop(dest) != earlier.next_hop(dest))
+    }
+
     pub(crate) fn set_next_hop(&mut self, dest: NodeId, link: Option<LinkId>) {
         self.entry_mut(dest).next_hop = link;
     }
@@ -288,18 +295,32 @@ impl Table {
         if !self.transit && trail.clone().next().is_some() {
             return Verdict::NoTransit;
         }
-        let by = |link: Option<LinkId>, on_detour| {
-            let Some((link, port)) = link.and_then(|link| Some((link, self.port(link)?))) else {
-                return Verdict::NoRoute;
-            };
-            let revisit = trail.clone().any(|node| node == port.neighbour);
+        let is_on_trail = |neighbour| {
+            let is_on_trail = trail.clone().any(|node| node.0 == neighbour);
             #[cfg(feature = "sabotage")]
-            let revisit = revisit && !self.ignore_trail;
-            if revisit { Verdict::Revisit } else { Verdict::Send { link, tag: port.outbound, on_detour } }
+            let is_on_trail = is_on_trail && !self.ignore_trail;
+            is_on_trail
         };
-        match by(waypoint.filter(|link| !self.unheard.contains(link)), true) {
-            send @ Verdict::Send { .. } => send,
-            _ => by(self.next_hop(dest), false),
+        match step::choose(self, dest.0, waypoint.map(|link| link.0), is_on_trail) {
+            Ok(Hop { link, port: tag, on_detour }) => Verdict::Send { link: LinkId(link), tag, on_detour },
+            Err(Refusal::Revisit) => Verdict::Revisit,
+            Err(_) => Verdict::NoRoute,
         }
+    }
+}
+
+impl Routes for Table {
+    /// The tag to send with.
+    type Port = EpochTag;
+
+    #[inline]
+    fn next_hop(&self, dest: u16) -> Option<u16> {
+        self.next_hop(NodeId(dest)).map(|link| link.0)
+    }
+
+    #[inline]
+    fn port(&self, link: u16, is_waypoint: bool) -> Option<(u16, EpochTag)> {
+        let port = if is_waypoint { self.open_port(LinkId(link)) } else { self.port(LinkId(link)) }?;
+        Some((port.neighbour.0, port.outbound))
     }
 }

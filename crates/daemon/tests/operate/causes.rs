@@ -131,7 +131,7 @@ fn loss_on_the_last_hop_is_no_change_of_path_and_stays_the_answer_while_it_lasts
 #[test]
 fn loss_on_the_way_back_and_not_that_of_a_bystander() {
     let _together = together();
-    let world = World::running(5, &CHAIN);
+    let world = World::filtering_at(2, 5, &CHAIN);
     let (game, _other) = (Game::start(&world, SERVER), world.spawn(2, "exec ping -q -i 0.004 10.9.0.5"));
     world.firewall(5, "input", "iifname to2 numgen random mod 100 < 8 drop");
     world.until("the bystander's loss is known", || {
@@ -181,7 +181,7 @@ fn a_bystander_overloads_the_way_back() {
 #[test]
 fn loss_on_a_hop_that_only_a_detour_takes() {
     let _together = together();
-    let world = World::running(4, &[(1, 4), (1, 2), (2, 3), (3, 4)]);
+    let world = World::filtering_at(3, 4, &[(1, 4), (1, 2), (2, 3), (3, 4)]);
     world.route_without(1, "to2");
     world.run(1, "tc qdisc add dev to4 root tbf rate 4mbit burst 4kb latency 50ms");
     let _flood = world.iperf3(1, 4, SERVER, 5201, "-u -b 500k -P 12 -l 500 -t 90");
@@ -302,7 +302,7 @@ fn other_peoples_traffic_fills_a_queue_under_the_tunnel() {
 #[test]
 fn a_firewall_drops_the_games_packets_and_passes_hellos() {
     let _together = together();
-    let world = World::running(5, &CHAIN);
+    let world = World::filtering_at(3, 5, &CHAIN);
     let game = Game::start(&world, SERVER);
     world.firewall(3, "input", "iifname to2 meta l4proto udp @th,64,1 1 drop");
     let is_lossy = |it: &Event| matches!(it, Event::Condition { condition: Condition::Lossy, .. });
@@ -337,6 +337,7 @@ fn a_spike_and_a_loss_that_make_no_step_show_in_the_readings() {
     let mut world = World::new(4, &CHAIN[..2]);
     CHAIN[..2].iter().for_each(|&(a, b)| world.plug(a, b));
     let delay_ms = world.plug_delayed(3, 4, 1);
+    world.let_firewall_see_transit(2);
     (1..=4).for_each(|node| world.start(node));
     world.converge();
     let game = Game::start(&world, SERVER);

@@ -94,6 +94,16 @@ impl World {
         world
     }
 
+    /// A running network in which one node's firewall can stand in for a fault of its tunnels.
+    pub fn filtering_at(node: usize, nodes: usize, tunnels: &[(usize, usize)]) -> Self {
+        Self::prepared(nodes, tunnels, |world| world.let_firewall_see_transit(node))
+    }
+
+    /// Call this before the node starts.
+    pub fn let_firewall_see_transit(&self, node: usize) {
+        self.configure(node, "kernel_relay = false");
+    }
+
     pub fn chain(nodes: usize) -> Self {
         Self::running(nodes, &(1..nodes).map(|node| (node, node + 1)).collect::<Vec<_>>())
     }

@@ -7,6 +7,7 @@ mod output;
 mod pool;
 mod progress;
 mod ready;
+mod real_time;
 mod receive;
 mod shedding;
 mod sockets;

@@ -208,6 +208,7 @@ impl ReadState {
         let stalls = plane.waits.stall(std::mem::replace(&mut self.read_at, ended).max(oldest), ended);
         plane.waits.add(Waited { stalls, ..waited });
         plane.waits.note_longest(began - oldest);
+        plane.waits.tail.add(ended, began - oldest, waited.packets);
     }
 }
 

@@ -19,9 +19,12 @@ use std::thread;
 
 use anyhow::Context;
 use neap_core::{Span, Time};
+use neap_packet::path::PLAIN;
 use neap_plane::reorder::{Contents, Flows, ReorderBuffer, Ticket};
 use neap_plane::{DeviceTimes, Forwarder, Plane, UnderWay, Unsent, bump};
+use neap_relay::Relay;
 use neap_sys as sys;
+use neap_sys::udp::{QUEUES, plain_queue};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
@@ -30,6 +33,7 @@ use super::migration::Migration;
 use super::output::Output;
 use super::pool::{Work, WorkerPool};
 use super::ready::{self, Sleeper, Sources};
+use super::real_time::RealTime;
 use super::receive::{BULK_BYTES, Buffers, Read, ReadState};
 use super::sockets::{FIRST_RING, HOST, Queue, SOURCES, Sockets};
 use super::timer::Timer;
@@ -73,6 +77,7 @@ struct Shared {
     device: Device,
     device_clock: DeviceClock,
     sockets: Arc<Sockets>,
+    relay: Arc<Relay>,
     timer: Timer,
     sources: [Source; SOURCES],
     /// Batches that a thread finished for others.
@@ -92,6 +97,7 @@ impl Shared {
 pub fn run(
     plane: Arc<Plane>,
     sockets: Arc<Sockets>,
+    relay: Arc<Relay>,
     device: Device,
     unsent: Option<Unsent>,
     busy_poll: bool,
@@ -101,6 +107,7 @@ pub fn run(
         device,
         device_clock: DeviceClock::default(),
         sockets,
+        relay,
         timer: Timer::new()?,
         sources: std::array::from_fn(|_| Source::default()),
         spare: Mutex::default(),
@@ -172,6 +179,7 @@ struct Worker<'a> {
     overslept: Span,
     forwarder: Forwarder<Output<'a>>,
     migration: Migration,
+    real_time: RealTime,
 }
 
 impl<'a> Worker<'a> {
@@ -190,6 +198,7 @@ impl<'a> Worker<'a> {
             overslept: Span::ZERO,
             forwarder: Forwarder::new(&shared.plane, Output::new(&shared.sockets, &shared.device)),
             migration: Migration::new(sys::now()),
+            real_time: RealTime::new(sys::now(), rank == 0),
         }
     }
 
@@ -239,7 +248,15 @@ impl<'a> Worker<'a> {
         }
         self.finish_gathering();
         let (now, handled) = (self.serve_pacer(), self.handled.take());
-        pool.review(now, |rank| spawn(self.shared, rank));
+        pool.review(now, |rank| {
+            self.real_time.give_up();
+            spawn(self.shared, rank)
+        });
+        if pool.polls(self.rank) {
+            self.real_time.give_up()
+        } else {
+            self.real_time.review(now)
+        }
         self.migration.review(now, handled.unwrap_or(0));
         Ok(handled)
     }
@@ -337,10 +354,20 @@ impl<'a> Worker<'a> {
     }
 
     fn finish(&mut self, mut batch: Box<Batch>) {
-        let Shared { plane, sockets, spare, .. } = &**self.shared;
-        batch.packets.count(plane);
-        batch.read_until.drain(..).for_each(|(source, until)| sockets.progress(source).end(until));
-        batch.packets.finish(plane, &mut self.forwarder.backend);
+        let Shared { plane, sockets, relay, spare, .. } = &**self.shared;
+        let Batch { packets, read_until } = &mut *batch;
+        if packets.has_control_packets() {
+            // A link's earlier ones may be in the kernel's ring.
+            relay.post_control_packets();
+        }
+        packets.count(plane);
+        read_until.iter().for_each(|&(source, until)| sockets.progress(source).end(until));
+        packets.finish(plane, &mut self.forwarder.backend);
+        packets.heard.report(|device| {
+            let queue = usize::from(PLAIN) * QUEUES + plain_queue(device);
+            read_until.iter().rfind(|&&(source, _)| source == queue).map(|&(_, until)| until)
+        });
+        read_until.clear();
         if let Some(older) = self.batch.replace(batch) {
             spare.lock().push(older);
         }

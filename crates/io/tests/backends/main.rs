@@ -1,5 +1,6 @@
 //! The suite that every back end passes. A new one needs a [`rig::Rig`], and a line at the end of this file.
 
+mod kernel;
 mod locks;
 mod memory;
 mod rig;

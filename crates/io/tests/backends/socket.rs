@@ -14,6 +14,7 @@ use neap_core::Span;
 use neap_io::socket::{self, Device, Output, Sockets};
 use neap_packet::path::{PLAIN, Path};
 use neap_plane::Backend;
+use neap_relay::Relay;
 use neap_sandbox::{Namespace, Side};
 use neap_sys::udp::{Data, Socket};
 use nix::net::if_::if_nametoindex;
@@ -41,7 +42,7 @@ pub struct OnSockets {
     neighbours: Vec<UdpSocket>,
 }
 
-fn shell(script: &str) -> Result<()> {
+pub fn shell(script: &str) -> Result<()> {
     ensure!(Command::new("sh").args(["-ec", script]).status()?.success(), "failed: {script}");
     Ok(())
 }
@@ -112,7 +113,8 @@ impl Rig for OnSockets {
         let (plane, sockets) = (self.node.plane.clone(), self.sockets.clone());
         let device = Device::from(self.device.as_fd().try_clone_to_owned().unwrap());
         plane.vouch(neap_sys::now());
-        thread::spawn(|| socket::run(plane, sockets, device, None, false));
+        let relay = Arc::new(Relay::new(plane.clone(), None));
+        thread::spawn(|| socket::run(plane, sockets, relay, device, None, false));
     }
 
     fn node(&self) -> &Node {

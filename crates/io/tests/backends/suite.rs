@@ -111,7 +111,7 @@ pub fn an_overrun_spares_control_packets_and_is_owned_up_to_on_its_link_alone<R:
 
 pub fn no_data_leaves_after_its_time<R: Rig>() {
     let mut rig = R::new();
-    let (path, runs) = (rig.node().far_ends[0], &[Run { tos: 0, stride: 2, bytes: 0..4 }]);
+    let (path, runs) = (rig.node().far_ends[0], &[Run { tos: 0, hop_limit: None, stride: 2, bytes: 0..4 }]);
     let send = |bytes, good_until| {
         let (mut backend, packets) = (rig.backend(), &[0, 1, 2]);
         backend.send(Transmit { link: LinkId(0), path: &path, runs, bytes, packets, good_until })

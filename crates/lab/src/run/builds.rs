@@ -19,6 +19,9 @@ pub struct Options {
     /// The nodes that begin with --old-neap [default: all]
     #[arg(long, value_name = "NODE,...", value_delimiter = ',', requires = "old_neap")]
     old_nodes: Vec<String>,
+    /// Have the daemons relay all packets themselves, as they do without real root
+    #[arg(long)]
+    no_kernel_relay: bool,
 }
 
 impl Options {
@@ -40,6 +43,7 @@ pub struct Builds {
     /// By node.
     first: Vec<PathBuf>,
     later: PathBuf,
+    pub kernel_relay: bool,
 }
 
 impl Builds {
@@ -55,7 +59,7 @@ impl Builds {
         for name in &options.old_nodes {
             first[node_named(scenario, "--old-nodes", name)?] = old.clone();
         }
-        Ok(Self { first, later })
+        Ok(Self { first, later, kernel_relay: !options.no_kernel_relay })
     }
 
     /// `life` counts the node's earlier starts.

@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 
 use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
-use neap_host::Netlink;
+use neap_host::{Netlink, ingress_block};
 use neap_sandbox::{Namespace, sysctl};
 use neap_scenario::{DirIx, Hop, NodeIx, Scenario};
 use neap_sys::tun;
@@ -42,6 +42,9 @@ const SYSCTLS: [(&str, u32); 6] = [
 pub fn id(node: NodeIx) -> u16 {
     node as u16 + 1
 }
+
+/// All nodes' IPv6 addresses lie in the first, and their IPv4 addresses in the second.
+pub const RANGES: [&str; 2] = ["fd00:7e::/112", "10.126.0.0/16"];
 
 pub fn ipv6(node: NodeIx) -> Ipv6Addr {
     Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, id(node))
@@ -125,7 +128,7 @@ impl std::ops::Index<NodeIx> for Hosts {
 
 impl Host {
     fn build(scenario: &Scenario, node: NodeIx, encrypted: bool, mtu: u32) -> Result<Self> {
-        let namespace = Namespace::new()?;
+        let (namespace, is_real_root) = (Namespace::new()?, neap_sandbox::is_real_root());
         let unread = (UNREAD_IN_ALL / scenario.dirs().max(1)).clamp(UNREAD.0, UNREAD.1) as u32;
         let (tunnels, sender, receiver) = namespace.within(|| {
             SYSCTLS.iter().try_for_each(|&(key, value)| sysctl(key, value))?;
@@ -143,6 +146,10 @@ impl Host {
                 let index = device.if_index()?;
                 // It takes over checksums, but the shaper must see each packet by itself.
                 netlink.bring_up(index, vec![Mtu(mtu), GsoMaxSegs(1), TxQueueLen(unread)])?;
+                // With tcx on each tunnel, the kernel would take minutes to remove a large lab's namespaces.
+                if is_real_root && !encrypted {
+                    ingress_block::join(&mut netlink, index)?;
+                }
                 let link_local = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, id(node), id(neighbour));
                 let address = if encrypted { endpoint(scenario, dir) } else { link_local };
                 netlink.add_address(index, IpNet::new(address.into(), 64)?)?;

@@ -1,9 +1,10 @@
 //! Runs `neap` on a node, and reads its tables and its log of changes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, bail};
 use neap_api::control::{self, Request};
@@ -46,9 +47,20 @@ fn ask<T: serde::de::DeserializeOwned>(node: NodeIx, request: Request) -> Result
     Ok(control::ask(&NodeFiles::new(node, 0).socket, &request, control::DEFAULT_TIMEOUT)?)
 }
 
-/// Version 0.3.0 refuses a configuration with classes, so its flows go without priority.
-fn has_classes(program: &Path) -> Result<bool> {
-    Ok(!Command::new(program).arg("--version").output()?.stdout.starts_with(b"neap 0.3."))
+/// Whether the program is later than version 0.4.1, which refuses `ranges` and `kernel_relay`. Each program is asked once.
+fn is_recent(program: &Path) -> Result<bool> {
+    static ANSWERS: Mutex<BTreeMap<PathBuf, bool>> = Mutex::new(BTreeMap::new());
+    let mut answers = ANSWERS.lock().expect("no holder panics");
+    if !answers.contains_key(program) {
+        let file = format!("{}/ranges.toml", neap_sandbox::SCRATCH);
+        fs::write(
+            &file,
+            format!("name = 'a'\nid = 1\naddresses = ['{}']\nranges = {:?}", hosts::ipv6(0), hosts::RANGES),
+        )?;
+        let is_valid = Command::new(program).args(["check", "--config", &file]).output()?.status.success();
+        answers.insert(program.into(), is_valid);
+    }
+    Ok(answers[program])
 }
 
 impl Daemon for Neap {
@@ -89,8 +101,10 @@ impl Daemon for Neap {
         config.extend((!about.transit).then(|| ("transit".into(), false.into())));
         config.extend(about.drained.then(|| ("drained".into(), true.into())));
         let classes = classes::of(lab, node);
-        if !classes.is_empty() && has_classes(self.program(node, files.life))? {
-            config.insert("class".into(), classes.into());
+        config.extend((!classes.is_empty()).then(|| ("class".into(), classes.into())));
+        if is_recent(self.program(node, files.life))? {
+            config.insert("kernel_relay".into(), self.0.kernel_relay.into());
+            config.insert("ranges".into(), hosts::RANGES[..1 + usize::from(lab.with_ipv4)].to_vec().into());
         }
         if let Some(wiretap) = &lab.wiretap {
             wiretap.write_private_key(node, &files.key)?;

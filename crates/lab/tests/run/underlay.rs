@@ -91,7 +91,7 @@ fn a_throttle_holds_packets_up_until_it_ends_and_never_undoes_a_pause() {
     let stopped = "for i in $(seq 10); do grep -l '(neap) T' /proc/[0-9]*/stat; sleep 0.03; done | wc -l";
     let commands = [format!("sleep 3; {stopped} > paused"), format!("sleep 5.6; {stopped} > free")];
     let world = World::new(8, &CHAIN[..2], flows, events);
-    let report = world.play("neap", &[("a", &commands[0]), ("a", &commands[1])]);
+    let report = world.play("neap --no-kernel-relay", &[("a", &commands[0]), ("a", &commands[1])]);
     // Half of the packets wait for 30 ms or more.
     assert_within(&report, "/last_minute/excess_ms/p50", 20.0, 70.0);
     assert_eq!([world.read("paused"), world.read("free")], ["10\n", "0\n"]);
@@ -112,7 +112,8 @@ fn flows_that_come_and_go_send_only_while_they_run() {
 fn jumbo_packets_cross_whole_and_a_slow_relays_delay_is_put_down_to_hosts() {
     let flows = json!([{"from": "a", "to": "d", "rate_mbit": 2, "arrivals": "random"}]);
     let throttle = json!([{"at_s": 0.1, "do": "throttle", "node": "b", "run_ms": 20, "period_ms": 100}]);
-    let report = World::new(5, &CHAIN, flows, throttle).play("neap --packet-bytes 8960", &[]);
+    let report =
+        World::new(5, &CHAIN, flows, throttle).play("neap --packet-bytes 8960 --no-kernel-relay", &[]);
     assert_eq!(report["run"]["traffic"]["packet_bytes"], 8960);
     assert_within(&report, "/run/traffic/delivered_mbit", 1.0, 3.0);
     assert_within(&report, "/run/excess_ms/path/max", 0.0, 0.01);

@@ -101,11 +101,13 @@ impl View<'_> {
             suspended: faults.suspended,
             unused_table: faults.unused_table,
             unsealed: faults.unsealed,
+            kernel_relay: self.cx.plane.kernel_relay.lock().clone(),
             xdp: self.cx.plane.xdp(),
             conflicts,
             transit: table.transit(),
             never_transit: !self.cx.config.transit,
             drained: self.is_drained,
+            wait_p99_ms: self.cx.plane.waits.tail.p99(now).as_secs() * 1e3,
             host_delay_ms: self.cx.router.host_delay().as_secs() * 1e3,
             // A file that was refused never reaches the node.
             reload_error: None,

@@ -1,6 +1,6 @@
 //! Chooses the link that a packet leaves by, and the slots that it leaves with.
 
-use neap_core::{LinkId, NodeId, Table, Verdict};
+use neap_core::{EpochTag, LinkId, NodeId, Table, Verdict};
 
 use crate::fate::Fate;
 use crate::header::{Header, ShortTag, Slots, Trail};
@@ -22,31 +22,35 @@ pub(super) struct Hop<'a> {
 }
 
 impl<'a> Hop<'a> {
-    /// The first of the `slots` is this node's. If its waypoint cannot be followed, the packet loses the others too.
+    /// The hop by a link that has been chosen. The first of the `slots` is this node's. If its waypoint has not been
+    /// followed, the packet loses the others too.
     #[inline(always)]
-    pub fn choose(table: &Table, dest: NodeId, trail: Trail<'_>, slots: Slots<'a>) -> Result<Self, Fate> {
-        let (waypoint, rest) = slots.split_first().filter(|(_, rest)| rest.len() <= Slots::MOST).unzip();
-        match table.forward(dest, waypoint.flatten(), trail.nodes()) {
-            Verdict::Send { link, tag, on_detour } => {
-                let slots = match rest {
-                    Some(rest) if on_detour || waypoint == Some(None) => rest,
-                    Some(rest) => Slots::Empty(rest.len()),
-                    None if table.port(link).is_some_and(|port| port.neighbour == dest) => Slots::NONE,
-                    None => Slots::Empty(ROOM),
-                };
-                Ok(Self { link, tag: tag.into(), slots, on_detour })
-            }
-            // A host has no better route to a part of its own node's prefix, and would only send the packet back.
-            Verdict::Deliver | Verdict::NoRoute => Err(Fate::NoRoute),
-            Verdict::Revisit => Err(Fate::Revisit),
-            Verdict::NoTransit => Err(Fate::NoTransit),
-        }
+    pub fn by(
+        table: &Table,
+        dest: NodeId,
+        slots: Slots<'a>,
+        (link, tag, on_detour): (LinkId, EpochTag, bool),
+    ) -> Self {
+        let slots = match slots.split_first() {
+            Some((waypoint, rest)) if on_detour || waypoint.is_none() => rest,
+            Some((_, rest)) => Slots::Empty(rest.len()),
+            None if table.port(link).is_some_and(|port| port.neighbour == dest) => Slots::NONE,
+            None => Slots::Empty(ROOM),
+        };
+        Self { link, tag: tag.into(), slots, on_detour }
     }
 
     /// For a packet that starts here, and is to take these links if there are any.
     #[inline(always)]
     pub fn first(table: &Table, dest: NodeId, links: &'a [LinkId]) -> Result<Self, Fate> {
-        Self::choose(table, dest, Trail::default(), Slots::Chosen(links))
+        let links = if links.len() <= 1 + Slots::MOST { links } else { &[] };
+        match table.forward(dest, links.first().copied(), std::iter::empty()) {
+            Verdict::Send { link, tag, on_detour } => {
+                Ok(Self::by(table, dest, Slots::Chosen(links), (link, tag, on_detour)))
+            }
+            // A host has no better route to a part of its own node's prefix, and would only send the packet back.
+            _ => Err(Fate::NoRoute),
+        }
     }
 
     /// The packet with which this node starts on the hop.

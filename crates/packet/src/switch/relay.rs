@@ -1,7 +1,8 @@
 //! Passes a packet on by its header alone. Only one whose TTL may have run out is looked into.
 
-use neap_core::{NodeId, Time};
-use neap_header::{LARGE_TTL, Rule};
+use neap_core::{LinkId, NodeId, Time};
+use neap_header::LARGE_TTL;
+use neap_header::step::{self, Refusal, Transit};
 
 use super::Switch;
 use super::hop::Hop;
@@ -32,22 +33,27 @@ impl Switch {
         output: &mut impl Output,
     ) -> Fate {
         let (header, trail) = (packet.header, packet.trail(sender));
-        let hop = Hop::choose(view.table, header.dest, trail, packet.slots);
-        let has_waypoint = packet.slots.waypoints().next().is_some();
-        // A copy has room only on its own path, and a test that arrived by another would vouch for the wrong tunnels.
-        let is_bound =
-            header.rule != Rule::AnyPath || has_waypoint && (header.options.is_copy() || header.is_test());
-        if is_bound && hop.is_ok_and(|hop| !hop.on_detour) {
-            return Fate::NoRoute;
+        if !view.table.transit() {
+            return Fate::NoTransit;
         }
-        if has_waypoint && !matches!(hop, Err(Fate::NoTransit)) {
+        let waypoint = packet.slots.waypoints().next().map(|link| link.0);
+        let transit = Transit {
+            dest: header.dest.0,
+            waypoint,
+            rule: header.rule,
+            is_copy_or_test: header.options.is_copy() || header.is_test(),
+            visited: trail.len(),
+            ttl: if trail.len() < header.ttl.into() { header.ttl } else { whole_ttl(&mut packet) },
+            is_on_trail: |neighbour| trail.nodes().any(|node| node.0 == neighbour),
+        };
+        let hop = step::relay(view.table, transit);
+        if waypoint.is_some() && !matches!(hop, Err(Refusal::Strays | Refusal::Expired)) {
             self.recorder.count_detour(hop.is_ok_and(|hop| hop.on_detour));
         }
-        if hop.is_ok() && trail.len() >= header.ttl.into() && trail.len() >= whole_ttl(&mut packet).into() {
-            return self.expire(now, view, packet, output);
-        }
         match hop {
-            Ok(Hop { link, tag, slots, .. }) => {
+            Ok(step::Hop { link, port: tag, on_detour }) => {
+                let Hop { link, tag, slots, .. } =
+                    Hop::by(view.table, header.dest, packet.slots, (LinkId(link), tag, on_detour));
                 let packet = Outgoing {
                     header: Header { tag, ..header },
                     ingress: packet.ingress(sender),
@@ -59,7 +65,9 @@ impl Switch {
                 self.send(now, link, &packet, output);
                 Fate::Relayed
             }
-            Err(fate) => fate,
+            Err(Refusal::Expired) => self.expire(now, view, packet, output),
+            Err(Refusal::NoRoute | Refusal::Strays) => Fate::NoRoute,
+            Err(Refusal::Revisit) => Fate::Revisit,
         }
     }
 

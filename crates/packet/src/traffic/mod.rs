@@ -318,6 +318,11 @@ impl Traffic {
         (self.flows.len(), self.senders.len())
     }
 
+    /// Counts packets that the kernel has sent on by their detours.
+    pub fn count_detoured(&self, packets: u64) {
+        self.detoured.fetch_add(packets, Relaxed);
+    }
+
     pub fn totals(&self) -> TrafficTotals {
         TrafficTotals {
             detoured: self.detoured.load(Relaxed),

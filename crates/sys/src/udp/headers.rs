@@ -110,6 +110,9 @@ fn describe(header: &mut libc::msghdr, path: &Path, run: &Run) {
             if path.is_v4() { (IPPROTO_IP, libc::IP_TOS) } else { (IPPROTO_IPV6, libc::IPV6_TCLASS) };
         append(header, level, kind, c_int::from(run.tos));
     }
+    if let Some(hop_limit) = run.hop_limit {
+        append(header, IPPROTO_IPV6, libc::IPV6_HOPLIMIT, c_int::from(hop_limit));
+    }
     if path.local.is_none() && path.device.is_none() {
         return;
     }
@@ -131,13 +134,13 @@ fn describe(header: &mut libc::msghdr, path: &Path, run: &Run) {
 }
 
 pub(super) fn send_one(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
-    let run = Run { tos, stride: datagram.len(), bytes: 0..datagram.len() };
+    let run = Run { tos, hop_limit: None, stride: datagram.len(), bytes: 0..datagram.len() };
     Headers::<1>::new().send(socket, path, [&run].into_iter(), datagram, |_| {}).map(drop)
 }
 
 /// The same, with a request for timestamps as the datagram enters its device's queue, and as a driver takes it.
 pub(super) fn send_stamped(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
-    let run = Run { tos, stride: datagram.len(), bytes: 0..datagram.len() };
+    let run = Run { tos, hop_limit: None, stride: datagram.len(), bytes: 0..datagram.len() };
     let ask = |header: &mut _| {
         append(
             header,

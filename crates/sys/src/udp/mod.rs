@@ -20,6 +20,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::OnceLock;
 
+pub use neap_bpf::MARK;
 use neap_packet::path::Path;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{setsockopt, sockopt};
@@ -28,7 +29,6 @@ use socket2::{SockFilter, SockRef};
 pub use self::batch::{BATCH, Received, Receiver, Sender};
 use self::devices::DeviceSockets;
 use self::headers::send_one;
-pub use self::options::MARK;
 use self::options::{marked, option};
 pub use self::route::{Route, route};
 pub use self::sample::Sample;
@@ -119,6 +119,11 @@ fn open_queue(address: SocketAddr, data: Data) -> io::Result<socket2::Socket> {
     setsockopt(&socket, sockopt::RcvBufForce, &RECEIVE_BUFFER)
         .or_else(|_| setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER))?;
     Ok(socket)
+}
+
+/// The receive queue that takes the unicast datagrams of an `interface` tunnel.
+pub fn plain_queue(device: u32) -> usize {
+    device as usize % QUEUES
 }
 
 /// The sockets on a port form a group, in the order of binding. This gives it the program that picks one for a datagram.
@@ -266,7 +271,7 @@ mod tests {
         let to = mapped(SocketAddr::new(ip.parse().unwrap(), socket.port()));
         let path = Path { local: Some(*to.ip()), ..Path::to(to, 3) };
         for (tunnel, &(bytes, stride)) in runs.iter().enumerate() {
-            let run = Run { tos: 0xba, stride, bytes: 0..bytes.len() };
+            let run = Run { tos: 0xba, hop_limit: None, stride, bytes: 0..bytes.len() };
             assert_eq!(Sender::default().send(socket, tunnel, &path, [&run].into_iter(), bytes).unwrap(), 1);
         }
         let (mut receiver, mut datagrams) = (Receiver::default(), Vec::<Vec<u8>>::new());

@@ -4,10 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::RawFd;
 
+use neap_bpf::MARK;
 use socket2::{Domain, Type};
-
-/// The firewall mark on all that the sockets send. It keeps to the low byte, as firewalls claim the bits above.
-pub const MARK: u32 = 78;
 
 /// Reads a socket option that consists of numbers.
 pub(super) fn option<const N: usize>(

@@ -4,43 +4,21 @@
 //! refuses it on a device that has another program.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 
-use nix::errno::Errno;
-
 use super::instructions::{self, Filter, Key, Value};
-use super::socket::{FrameSize, Gauge, join};
+use super::socket::{FrameSize, Gauge};
+use crate::bpf::{LINK_CREATE, bpf, create, device_of, join, number};
 
 const MAP_CREATE: i32 = 0;
 const MAP_LOOKUP: i32 = 1;
 const MAP_UPDATE: i32 = 2;
 const MAP_DELETE: i32 = 3;
 const PROG_LOAD: i32 = 5;
-const GET_INFO: i32 = 15;
-const LINK_CREATE: i32 = 28;
 
 const MOST_TUNNELS: u32 = 4096;
 const MOST_QUEUES: u32 = 256;
-
-/// # Safety
-/// Each address among the fields must lead to as much memory as this command reads or writes there.
-unsafe fn bpf(command: i32, fields: &mut [u64]) -> io::Result<i32> {
-    // SAFETY: the kernel keeps within the fields' size, and the caller answers for the rest.
-    let result = unsafe { libc::syscall(libc::SYS_bpf, command, fields.as_mut_ptr(), size_of_val(fields)) };
-    Ok(Errno::result(result)? as i32)
-}
-
-/// # Safety
-/// As [`bpf`], and the command must give a new descriptor.
-unsafe fn create(command: i32, fields: &mut [u64]) -> io::Result<OwnedFd> {
-    // SAFETY: the caller answers for both.
-    unsafe { Ok(OwnedFd::from_raw_fd(bpf(command, fields)?)) }
-}
-
-fn number(file: &impl AsFd) -> u32 {
-    file.as_fd().as_raw_fd() as u32
-}
 
 /// The program on one device.
 pub struct Program {
@@ -71,12 +49,7 @@ impl Program {
 
     /// An administrator can detach it by force.
     pub fn is_attached(&self) -> bool {
-        let mut info = [0_u32; 5];
-        let mut fields = [join(number(&self.link), size_of_val(&info) as u32), info.as_mut_ptr() as u64];
-        // SAFETY: the kernel writes no more than the size that it is given.
-        let is_known = unsafe { bpf(GET_INFO, &mut fields) }.is_ok();
-        let [.., device] = info;
-        is_known && device != 0
+        device_of(&self.link).is_some()
     }
 
     pub fn add_ring(&self, queue: u32, ring: &Gauge) -> io::Result<()> {

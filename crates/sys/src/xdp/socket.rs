@@ -15,6 +15,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Socket, Type};
 
 use super::ring::{Mapping, Ring};
+use crate::bpf::join;
 use crate::udp::MARK;
 
 pub const LONGEST_SENT: usize = FrameSize::Usual as usize;
@@ -154,12 +155,6 @@ pub fn open(
     });
     let (receiving, free) = (receiving.transpose()?, (0..SEND_FRAMES).map(address_of).collect());
     Ok((TxRing { gauge: Gauge { ring, socket }.into(), completed, frames, free, next: 0 }, receiving))
-}
-
-/// Two fields of 32 bits, as they lie in memory.
-pub(super) fn join(first: u32, second: u32) -> u64 {
-    let [first, second] = [first, second].map(u64::from);
-    if cfg!(target_endian = "little") { first | second << 32 } else { first << 32 | second }
 }
 
 /// What any thread may do with a ring, while another writes or reads it.

@@ -79,7 +79,10 @@ mod tests {
     #[test]
     fn a_mark_takes_the_ring_only_while_the_host_is_seen_to_leave_it_alone() {
         let (fit, now) = (Fit::default(), Time(0));
-        let admitted = || [0, 0xb8].map(|tos| fit.admits(now, &[Run { tos, stride: 9, bytes: 0..9 }], 1400));
+        let admitted = || {
+            [0, 0xb8]
+                .map(|tos| fit.admits(now, &[Run { tos, hop_limit: None, stride: 9, bytes: 0..9 }], 1400))
+        };
         assert_eq!(admitted(), [true, false]);
         fit.check_marks(now, false, |_| true);
         assert_eq!(admitted(), [true, true]);
@@ -90,8 +93,10 @@ mod tests {
     #[test]
     fn a_tunnel_takes_its_socket_for_a_while_after_bulk_or_an_oversize_datagram() {
         let suits_ring = |times, stride, datagrams: &[usize]| {
-            let runs: Vec<_> =
-                datagrams.iter().map(|it| Run { tos: 0, stride, bytes: 0..it * stride }).collect();
+            let runs: Vec<_> = datagrams
+                .iter()
+                .map(|it| Run { tos: 0, hop_limit: None, stride, bytes: 0..it * stride })
+                .collect();
             let fit = Fit::default();
             (0..times).for_each(|_| _ = fit.admits(Time(0), &runs, 1400));
             assert!(fit.suits_ring(Time(0) + SOCKET_FOR));

@@ -196,7 +196,7 @@ impl Watch {
         self.sending.probed(cx.now);
         tunnel.with_message(&Echo::FastPath.probe(self.test), |bytes| {
             let (link, path) = (tunnel.link, &hop.path);
-            let runs = &[Run { tos: 0, stride: bytes.len(), bytes: 0..bytes.len() }];
+            let runs = &[Run { tos: 0, hop_limit: None, stride: bytes.len(), bytes: 0..bytes.len() }];
             hop.outlet.push(
                 &hop.headers,
                 &Transmit { link, path, runs, bytes, packets: &[], good_until: Time::NEVER },

@@ -12,13 +12,13 @@ fn set_policy(thread: Pid, policy: libc::c_int, sched_priority: libc::c_int) -> 
     unsafe { libc::sched_setscheduler(thread.as_raw(), policy | libc::SCHED_RESET_ON_FORK, &param) == 0 }
 }
 
-/// Gives the calling thread real-time priority, and says whether that was permitted.
+/// Gives the calling thread a real-time priority above that of the daemons' forwarding, and says whether that was permitted.
 pub fn real_time() -> bool {
     real_time_for(ME)
 }
 
 pub fn real_time_for(thread: Pid) -> bool {
-    set_policy(thread, libc::SCHED_FIFO, 1)
+    set_policy(thread, libc::SCHED_FIFO, 2)
 }
 
 /// Has the calling thread run only when nothing else wants its core.

@@ -10,7 +10,7 @@ use super::Filler;
 use crate::backend::Received;
 use crate::batch::Arrived;
 use crate::line::Source;
-use crate::repeats::without_number;
+use crate::repeats::{Likeness, NUMBER, counted_number, without_number};
 use crate::snapshot::Snapshot;
 use crate::totals::bump;
 use crate::tunnel::Tunnel;
@@ -85,8 +85,15 @@ impl Filler<'_> {
                 self.packets += 1;
                 return bump(&self.plane.totals.replay_drops, usize::from(!is_control(datagram)));
             }
+            let length = datagram.len();
             let datagram = if origin.tunnel.session.is_none() { without_number(datagram) } else { datagram };
-            return self.take_whole(origin, datagram, switch);
+            if datagram.len() == length {
+                return self.take_whole(origin, datagram, switch);
+            }
+            self.batch
+                .arrived
+                .push((origin.link, Arrived::Data { packets: 0, bytes: counted_number(datagram) }));
+            return self.take_alike(origin, datagram, Likeness::Doubtful, switch);
         }
         if pieces::is_parity(datagram) {
             // The sender counts these bytes, and would take their absence for a policer's work.
@@ -94,10 +101,32 @@ impl Filler<'_> {
             self.batch.arrived.push((origin.link, Arrived::Data { packets: 0, bytes }));
         }
         match origin.tunnel.fragmenter.arriving.lock().add(origin.at, datagram) {
+            // It would have fitted, but for a number.
+            Ok(Some(whole))
+                if origin
+                    .tunnel
+                    .limit
+                    .is_some_and(|limit| (whole.len()..whole.len() + NUMBER).contains(&limit)) =>
+            {
+                self.take_alike(origin, whole, Likeness::Twin, switch);
+            }
             Ok(Some(whole)) => self.take_whole(origin, whole, switch),
             Ok(None) => bump(&origin.tunnel.meter.received_besides, 1),
             Err(_) => self.count(Fate::Malformed),
         }
+    }
+
+    /// Takes a datagram that the neighbour has made unlike another. It stays so if it is relayed.
+    fn take_alike(
+        &mut self,
+        origin: &Origin<'_>,
+        datagram: &mut [u8],
+        likeness: Likeness,
+        switch: &mut Switch,
+    ) {
+        self.batch.outbox.likeness = likeness;
+        self.take_whole(origin, datagram, switch);
+        self.batch.outbox.likeness = Likeness::Unique;
     }
 
     fn take_whole(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) {

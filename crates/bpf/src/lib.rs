@@ -1,0 +1,28 @@
+//! The program that relays packets in the kernel, and the memory that it shares with the daemon.
+//!
+//! `neap-relay` compiles this crate a second time, with `--cfg bpf`, to get the program. The daemon links only the layouts.
+//! So there are no dependencies but the header's, and nothing that the program calls may panic.
+
+#![no_std]
+
+#[cfg(any(bpf, clippy))]
+mod program;
+pub mod records;
+mod state;
+
+pub use state::{Address, Counter, End, HELD, LINKS, Link, NO_LINK, State};
+
+/// The UDP port of both ends of an `interface` tunnel.
+pub const PORT: u16 = 6327;
+/// The firewall mark on all that Neap sends through its tunnels. It keeps to the low byte, as firewalls claim the bits above.
+pub const MARK: u32 = 78;
+/// The IPv6 and UDP headers around every datagram.
+pub const OUTER_HEADERS: usize = 48;
+
+/// The hop limit of a datagram that the neighbour is to relay, from a hash of its way.
+///
+/// A receiving host merges datagrams into runs, and the program cannot take a run apart. But the host merges none whose
+/// hop limits differ. Datagrams that end at the neighbour have the usual 64, and these have any higher one.
+pub const fn hop_limit(hash: u64) -> u8 {
+    65 + (hash % 191) as u8
+}

@@ -1,0 +1,179 @@
+//! The IPv6 and UDP headers around a datagram: reading them, checking the checksum, and writing the next tunnel's.
+
+use super::kernel::{self, Packet};
+use crate::{Link, MARK, OUTER_HEADERS, PORT};
+
+const ETHERNET: usize = 14;
+const IPV6: usize = 40;
+const UDP: u8 = 17;
+const CHECKSUM_AT: usize = 46;
+/// The most datagrams that the kernel merges into a run.
+const MOST_IN_RUN: usize = 64;
+/// A checksum is taken in parts of this many bytes. So many parts hold a jumbo frame.
+const PART: usize = 128;
+const MOST_PARTS: usize = 72;
+
+/// Bytes on the stack, which the verifier lets the program read as words only if they are aligned.
+#[repr(C, align(8))]
+#[derive(Clone, Copy)]
+pub struct Aligned<const N: usize>(pub [u8; N]);
+
+impl<const N: usize> Aligned<N> {
+    pub const ZERO: Self = Self([0; N]);
+
+    pub fn word(&self, index: usize) -> u64 {
+        self.0.as_chunks().0.get(index).map_or(0, |&word| u64::from_ne_bytes(word))
+    }
+
+    fn set_word(&mut self, index: usize, value: u64) {
+        if let Some(word) = self.0.as_chunks_mut().0.get_mut(index) {
+            *word = value.to_ne_bytes();
+        }
+    }
+
+    fn number(&self, at: usize) -> usize {
+        u16::from_be_bytes([self.0[at], self.0[at + 1]]).into()
+    }
+}
+
+/// One datagram, or a run of them behind one pair of headers.
+pub struct Datagram {
+    pub packet: Packet,
+    headers: Aligned<OUTER_HEADERS>,
+    /// Where the UDP payload lies in the packet.
+    pub start: usize,
+    pub length: usize,
+    /// The length of each datagram but the last.
+    pub stride: usize,
+}
+
+impl Datagram {
+    pub fn new(packet: Packet) -> Self {
+        Self { packet, headers: Aligned::ZERO, start: 0, length: 0, stride: 0 }
+    }
+
+    /// Fails unless the packet is UDP between Neap's ports, with lengths that agree.
+    #[inline(never)]
+    pub fn read(&mut self) -> Option<()> {
+        let Self { packet, headers, .. } = self;
+        packet.is_plain_ipv6().then(|| packet.load_network(&mut headers.0))??;
+        let ports = [headers.number(IPV6), headers.number(IPV6 + 2)];
+        let with_udp = headers.number(4);
+        if headers.0[0] >> 4 != 6 || headers.0[6] != UDP || ports != [PORT.into(); 2] {
+            return None;
+        }
+        self.length = with_udp.checked_sub(OUTER_HEADERS - IPV6)?;
+        self.start = packet.length().wrapping_sub(self.length);
+        self.stride = if packet.stride() == 0 { self.length } else { packet.stride() };
+        // With bytes after the IP packet, `start` would be wrong. The headers are then not found in front of it.
+        let is_placed = packet.get(self.start.wrapping_sub(8))? == headers.word(5).to_ne_bytes();
+        let is_known = self.start == OUTER_HEADERS || self.start == ETHERNET + OUTER_HEADERS;
+        if !is_placed
+            || !is_known
+            || headers.number(IPV6 + 4) != with_udp
+            || self.length > MOST_IN_RUN * self.stride
+        {
+            return None;
+        }
+        [self.start, self.length, self.stride] =
+            [self.start, self.length, self.stride].map(|number| packet.hide(number));
+        Some(())
+    }
+
+    /// Its source and then its destination.
+    pub fn addresses(&self) -> [u64; 4] {
+        [1, 2, 3, 4].map(|index| self.headers.word(index))
+    }
+
+    /// Whether it has come from the link's far end to our end.
+    pub fn is_of(&self, link: &Link) -> bool {
+        let (ours, links) = (self.addresses(), [link.remote.get(), link.local.get()]);
+        ours.iter().zip(links.as_flattened()).fold(0, |differs, (ours, links)| differs | ours ^ links) == 0
+    }
+
+    pub fn tos(&self) -> u8 {
+        (self.headers.number(0) >> 4) as u8
+    }
+
+    pub fn hop_limit(&self) -> u8 {
+        self.headers.0[7]
+    }
+
+    pub fn is_run(&self) -> bool {
+        self.stride < self.length
+    }
+
+    /// Gives `each` the offset and the length of every datagram, until it fails.
+    pub fn each(&self, mut each: impl FnMut(usize, usize) -> Option<()>) -> Option<()> {
+        let mut offset = 0;
+        for _ in 0..MOST_IN_RUN {
+            let left = self.packet.hide(self.length - offset);
+            each(self.start + offset, self.stride.min(left))?;
+            if self.packet.hide(self.stride) >= left {
+                break;
+            }
+            offset = self.packet.hide(offset + self.stride);
+        }
+        Some(())
+    }
+
+    /// Fails if the tunnel has damaged it. The host then drops it and counts it, so the loss is put down to this tunnel.
+    #[inline(never)]
+    pub fn verify(&self) -> Option<()> {
+        let (headers, field) = (&self.headers, self.headers.word(5).to_le() >> 48);
+        let rest = u32::from((self.length as u16 + 8).to_be()) + u32::from(u16::from(UDP).to_be());
+        let mut sum = kernel::checksum(rest, headers.0[8..].first_chunk::<32>()?);
+        if field == 0 {
+            return None;
+        }
+        // A checksum that is left for a device to finish holds only that sum. Such a packet has never been on a wire.
+        if u64::from(fold(sum)) == field || self.packet.is_verified() {
+            return Some(());
+        }
+        sum = kernel::checksum(sum, headers.0.last_chunk::<8>()?);
+        let mut offset = 0;
+        for _ in 0..MOST_PARTS {
+            let (mut part, left) = (Aligned::<PART>::ZERO, self.packet.hide(self.length - offset));
+            self.packet.load(self.start + offset, &mut part.0, left)?;
+            sum = kernel::checksum(sum, &part.0);
+            if left <= PART {
+                return (fold(sum) == u16::MAX).then_some(());
+            }
+            offset = self.packet.hide(offset + PART);
+        }
+        None
+    }
+
+    /// Sends it over this link. `change` is what its payload's sum has grown by.
+    #[inline(never)]
+    pub fn send(&self, device: u32, link: &Link, [tos, hop_limit]: [u8; 2], change: u32) -> Option<()> {
+        let (mut headers, at) = (self.headers, self.start - OUTER_HEADERS);
+        [headers.0[0], headers.0[1], headers.0[2], headers.0[3]] = [0x60 | tos >> 4, tos << 4, 0, 0];
+        headers.0[7] = hop_limit;
+        let ([a, b], [c, d]) = (link.local.get(), link.remote.get());
+        [a, b, c, d].into_iter().zip(1..).for_each(|(word, index)| headers.set_word(index, word));
+        let moved = (1..5).map(|index| difference(self.headers.word(index), headers.word(index))).sum();
+        self.packet.store(at, &headers.0)?;
+        self.packet.mend_checksum(at + CHECKSUM_AT, narrow(moved), change)?;
+        if at == 0 {
+            self.packet.grow_head(ETHERNET)?;
+        }
+        self.packet.set_mark(MARK);
+        self.packet.send(device, [headers.word(3), headers.word(4)])
+    }
+}
+
+/// What a ones' complement sum grows by when these eight bytes, at an even offset, are replaced. A few such may be added.
+pub fn difference(old: u64, new: u64) -> u64 {
+    (!old >> 32) + (!old & 0xffff_ffff) + (new >> 32) + (new & 0xffff_ffff)
+}
+
+pub fn narrow(sum: u64) -> u32 {
+    let sum = (sum >> 32) + (sum & 0xffff_ffff);
+    (sum + (sum >> 32)) as u32
+}
+
+fn fold(sum: u32) -> u16 {
+    let sum = (sum >> 16) + (sum & 0xffff);
+    (sum + (sum >> 16)) as u16
+}

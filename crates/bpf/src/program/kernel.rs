@@ -1,0 +1,257 @@
+//! The program's entry points, its maps, and safe wrappers of the kernel's helpers. It has all of the program's `unsafe`.
+//!
+//! The kernel's verifier proves each access again as it loads the program.
+
+use core::mem::transmute;
+use core::ptr;
+
+use crate::records::Arrival;
+use crate::{LINKS, State};
+
+/// What becomes of a packet, as `tc` numbers it.
+#[repr(i32)]
+#[derive(Clone, Copy)]
+pub enum Action {
+    /// It goes to any other programs and filters, and then into the host.
+    Next = -1,
+    Drop = 2,
+    Redirect = 7,
+}
+
+/// A map's type, the sizes of its keys and its values, its capacity and its flags.
+#[repr(C)]
+pub struct Map([u32; 5]);
+
+const HASH: u32 = 1;
+const ARRAY: u32 = 2;
+const PROGRAMS: u32 = 3;
+const RING: u32 = 27;
+const MAPPABLE: u32 = 1 << 10;
+
+#[unsafe(no_mangle)]
+#[unsafe(link_section = "maps")]
+static mut STATE: Map = Map([ARRAY, 4, size_of::<State>() as u32, 1, MAPPABLE]);
+/// Gives each interface's link.
+#[unsafe(no_mangle)]
+#[unsafe(link_section = "maps")]
+static mut DEVICES: Map = Map([HASH, 4, 4, LINKS as u32, 0]);
+/// Holds [`relay`]. The kernel empties such a map when its last descriptor is closed, and so when the daemon dies.
+#[unsafe(no_mangle)]
+#[unsafe(link_section = "maps")]
+static mut WHILE_ALIVE: Map = Map([PROGRAMS, 4, 4, 1, 0]);
+#[unsafe(no_mangle)]
+#[unsafe(link_section = "maps")]
+static mut CONTROL: Map = Map([RING, 0, 0, 256 << 10, 0]);
+#[unsafe(no_mangle)]
+#[unsafe(link_section = "maps")]
+static mut SENDERS: Map = Map([RING, 0, 0, 512 << 10, 0]);
+#[unsafe(no_mangle)]
+#[unsafe(link_section = "license")]
+static LICENSE: [u8; 4] = *b"MIT\0";
+
+/// Calls the helper of this number in `linux/bpf.h`.
+macro_rules! helper {
+    ($number:literal($($argument:expr),*)) => {
+        transmute::<usize, unsafe extern "C" fn($(helper!(@ $argument)),*) -> i64>($number)($($argument as usize),*)
+    };
+    (@ $argument:expr) => { usize };
+}
+
+#[cfg(bpf)]
+#[panic_handler]
+fn panic(_: &core::panic::PanicInfo<'_>) -> ! {
+    unsafe extern "C" {
+        /// It exists nowhere, so the build fails if a call is left after optimising.
+        safe fn the_program_must_not_panic() -> !;
+    }
+    the_program_must_not_panic()
+}
+
+/// This is what the interfaces run. It may outlast the daemon, and then does nothing.
+#[unsafe(no_mangle)]
+#[unsafe(link_section = "classifier/neap")]
+extern "C" fn neap(packet: Packet) -> Action {
+    // SAFETY: `bpf_tail_call` takes the context, a map of programs and an index.
+    unsafe { helper!(12(packet.0, &raw mut WHILE_ALIVE, 0)) };
+    Action::Next
+}
+
+#[unsafe(no_mangle)]
+#[unsafe(link_section = "classifier/neap_relay")]
+extern "C" fn neap_relay(packet: Packet) -> Action {
+    // SAFETY: the map's one value is a `State`, which consists of atomics and lasts as long as the program.
+    let state = unsafe { lookup::<State>(&raw mut STATE, 0) };
+    state.and_then(|state| super::take(state, packet)).unwrap_or(Action::Next)
+}
+
+/// # Safety
+/// The map must have keys of four bytes, and values of this type.
+unsafe fn lookup<T>(map: *mut Map, key: u32) -> Option<&'static T> {
+    // SAFETY: `bpf_map_lookup_elem` gives null or a value, which stays until the program has ended.
+    unsafe { (helper!(1(map, &raw const key)) as *const T).as_ref() }
+}
+
+pub fn link_of(device: u32) -> Option<u32> {
+    // SAFETY: those are the map's types.
+    unsafe { lookup::<u32>(&raw mut DEVICES, device) }.copied()
+}
+
+/// The kernel's clock, which runs on through a suspend.
+pub fn boot_time_ns() -> u64 {
+    // SAFETY: `bpf_ktime_get_boot_ns` takes nothing.
+    unsafe { helper!(125()) as u64 }
+}
+
+/// The ones' complement sum of whole words, added to `seed`.
+pub fn checksum<const N: usize>(seed: u32, bytes: &[u8; N]) -> u32 {
+    // SAFETY: `bpf_csum_diff` only reads so many bytes.
+    unsafe { helper!(28(0, 0, bytes.as_ptr(), N, seed)) as u32 }
+}
+
+/// The flag that wakes a ring's reader if a record is `urgent`, or if so many bytes wait already.
+fn wake_flag(ring: *mut Map, urgent: bool, bytes: i64) -> usize {
+    let (let_sleep, wake) = (1, 2);
+    // SAFETY: `bpf_ringbuf_query` with no flags gives the bytes that wait.
+    if urgent || unsafe { helper!(134(ring, 0)) } > bytes { wake } else { let_sleep }
+}
+
+/// Adds a record to the ring of senders. Says whether there was room.
+pub fn tell(record: [u64; 4]) -> bool {
+    let ring = &raw mut SENDERS;
+    // SAFETY: `bpf_ringbuf_output` only reads so many bytes.
+    unsafe {
+        helper!(130(ring, record.as_ptr(), size_of_val(&record), wake_flag(ring, false, 128 << 10))) == 0
+    }
+}
+
+/// Adds a control packet of at most `ROOM` bytes to its ring, if there is room and `fill` succeeds.
+pub fn post<const ROOM: usize>(
+    arrival: Arrival,
+    urgent: bool,
+    fill: impl FnOnce(&mut [u8; ROOM]) -> Option<()>,
+) -> Option<()> {
+    #[repr(C)]
+    struct Record<const ROOM: usize>([u64; Arrival::WORDS], [u8; ROOM]);
+    let ring = &raw mut CONTROL;
+    // SAFETY: `bpf_ringbuf_reserve` gives null or so many aligned bytes, which are ours until we hand them back.
+    let record = unsafe { (helper!(131(ring, size_of::<Record<ROOM>>(), 0)) as *mut Record<ROOM>).as_mut() }?;
+    record.0 = arrival.pack();
+    if fill(&mut record.1).is_none() {
+        // SAFETY: `bpf_ringbuf_discard` takes a record that is ours.
+        unsafe { helper!(133(ptr::from_mut(record), wake_flag(ring, false, 32 << 10))) };
+        return None;
+    }
+    // SAFETY: so does `bpf_ringbuf_submit`.
+    unsafe { helper!(132(ptr::from_mut(record), wake_flag(ring, urgent, 32 << 10))) };
+    Some(())
+}
+
+/// The kernel's `struct __sk_buff`, as words. Offsets into the packet count from its link-layer header, if it has one.
+#[repr(transparent)]
+#[derive(Clone, Copy)]
+pub struct Packet(*mut u32);
+
+fn succeeded(result: i64) -> Option<()> {
+    (result == 0).then_some(())
+}
+
+impl Packet {
+    fn field(self, word: usize) -> u32 {
+        // SAFETY: the callers name fields of the structure. The read must stay as wide as it is written.
+        unsafe { self.0.add(word).read_volatile() }
+    }
+
+    pub fn length(self) -> usize {
+        self.field(0) as usize
+    }
+
+    /// Whether it is IPv6, and not for a VLAN on top of this interface.
+    pub fn is_plain_ipv6(self) -> bool {
+        self.field(4) == u32::from(0x86dd_u16.to_be()) && self.field(5) == 0
+    }
+
+    pub fn device(self) -> u32 {
+        self.field(10)
+    }
+
+    /// The length of each datagram if it is a run of several, and otherwise zero.
+    pub fn stride(self) -> usize {
+        self.field(44) as usize
+    }
+
+    /// Gives a number under 2³² back, as one that neither the compiler nor the verifier knows anything of. The verifier
+    /// follows the rest of the program anew for each range that it has found a length to lie in.
+    pub fn hide(self, number: usize) -> usize {
+        // SAFETY: that is the field `cb`, which is there for programs to use.
+        unsafe { self.0.add(12).write_volatile(number as u32) };
+        self.field(12) as usize
+    }
+
+    pub fn set_mark(self, mark: u32) {
+        // SAFETY: that is the field `mark`, which this kind of program may write.
+        unsafe { self.0.add(2).write_volatile(mark) }
+    }
+
+    /// Whether the interface vouches for the checksum, as WireGuard does.
+    pub fn is_verified(self) -> bool {
+        // SAFETY: `bpf_csum_level` only answers when it is given zero.
+        unsafe { helper!(135(self.0, 0)) >= 0 }
+    }
+
+    /// Reads the start of the IP header.
+    pub fn load_network<const N: usize>(self, into: &mut [u8; N]) -> Option<()> {
+        // SAFETY: `bpf_skb_load_bytes_relative` writes so many bytes.
+        succeeded(unsafe { helper!(68(self.0, 0, into.as_mut_ptr(), N, 1)) })
+    }
+
+    /// Reads `length` bytes, or as many as there is room for. It fails for none.
+    pub fn load<const N: usize>(self, offset: usize, into: &mut [u8; N], length: usize) -> Option<()> {
+        let last = self.hide(length.min(N).wrapping_sub(1));
+        // SAFETY: `bpf_skb_load_bytes` writes so many bytes, which fit.
+        (last < N).then(|| succeeded(unsafe { helper!(26(self.0, offset, into.as_mut_ptr(), last + 1)) }))?
+    }
+
+    pub fn get<const N: usize>(self, offset: usize) -> Option<[u8; N]> {
+        let mut bytes = [0; N];
+        // SAFETY: `bpf_skb_load_bytes` writes so many bytes.
+        succeeded(unsafe { helper!(26(self.0, offset, bytes.as_mut_ptr(), N)) }).map(|()| bytes)
+    }
+
+    /// Makes the first so many bytes writable, at one go.
+    pub fn make_writable(self, length: usize) -> Option<()> {
+        // SAFETY: `bpf_skb_pull_data` moves the packet, to which the program holds no pointers.
+        succeeded(unsafe { helper!(39(self.0, length)) })
+    }
+
+    pub fn store<const N: usize>(self, offset: usize, bytes: &[u8; N]) -> Option<()> {
+        // SAFETY: `bpf_skb_store_bytes` only reads so many bytes.
+        succeeded(unsafe { helper!(9(self.0, offset, bytes.as_ptr(), N, 0)) })
+    }
+
+    /// Adds changes to the UDP checksum at this offset. A checksum that is left for a device to finish covers only the
+    /// addresses so far, and the kernel knows which kind this one is.
+    pub fn mend_checksum(self, offset: usize, of_addresses: u32, of_payload: u32) -> Option<()> {
+        let (pseudo_header, never_zero) = (1 << 4, 1 << 5);
+        // SAFETY: `bpf_l4_csum_replace` takes only numbers.
+        succeeded(unsafe {
+            helper!(11(self.0, offset, 0, of_addresses, pseudo_header | never_zero))
+                | helper!(11(self.0, offset, 0, of_payload, never_zero))
+        })
+    }
+
+    /// Puts so many zeroes in front of the packet.
+    pub fn grow_head(self, length: usize) -> Option<()> {
+        // SAFETY: `bpf_skb_change_head` moves the packet, to which the program holds no pointers.
+        succeeded(unsafe { helper!(43(self.0, length, 0)) })
+    }
+
+    /// Has the kernel replace the packet's Ethernet header with whatever the device needs, and send it to this address.
+    /// That happens once the program has ended with [`Action::Redirect`].
+    pub fn send(self, device: u32, to: [u64; 2]) -> Option<()> {
+        let ([a, b], ipv6) = (to.map(u64::to_le), 10);
+        let next_hop = [ipv6, a as u32, (a >> 32) as u32, b as u32, (b >> 32) as u32];
+        // SAFETY: `bpf_redirect_neigh` only reads so many bytes.
+        let action = unsafe { helper!(152(device, next_hop.as_ptr(), size_of_val(&next_hop), 0)) };
+        (action == Action::Redirect as i64).then_some(())
+    }
+}

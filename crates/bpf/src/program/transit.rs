@@ -1,0 +1,279 @@
+//! Relays a datagram of data, or a run of them that all go one way, by the [step](neap_header::step) that the daemon takes too.
+//!
+//! Nothing is changed or counted until it is certain that the daemon is not needed.
+
+use core::sync::atomic::Ordering::Relaxed;
+
+use neap_header::step::{self, Hop, Routes, Transit};
+use neap_header::{COPY_OPTION, EMPTY_SLOT, Fixed, WORD, ecn};
+
+use super::datagram::{Aligned, Datagram, difference, narrow};
+use super::kernel::Action;
+use super::{Arrived, senders};
+use crate::records::Sender;
+use crate::state::{entry, hash, mix};
+use crate::{End, HELD, Link, OUTER_HEADERS, State};
+
+/// The longest trail that is checked here, in bytes.
+const TRAIL: usize = 32;
+/// The most of a header that the datagrams of a run are compared by.
+const COMPARED: usize = 64;
+/// A fingerprint covers a datagram's length, its last eight bytes, and so many of its first, which hold all headers.
+const FINGERPRINTED: usize = 128;
+/// The kinds of first option that make a datagram unlike any other: a stamp, and a protected packet's number.
+const UNIQUE_OPTIONS: u32 = 1 << 1 | 1 << 8 | 1 << COPY_OPTION;
+/// The hop limit of a datagram that ends at the neighbour.
+const LAST_HOP: u8 = 64;
+/// The first byte of a piece of a data packet.
+const DATA_PIECE: u8 = 0xf4;
+
+impl<'a> Routes for &'a State {
+    type Port = (&'a Link, End);
+
+    fn next_hop(&self, dest: u16) -> Option<u16> {
+        Some(State::next_hop(self, dest))
+    }
+
+    /// The daemon opens a link only once it takes waypoints too.
+    fn port(&self, link: u16, _: bool) -> Option<(u16, Self::Port)> {
+        let link = self.link(link.into())?;
+        let end = End::unpack(link.outbound.load(Relaxed));
+        (end.device != 0).then_some((end.neighbour, (link, end)))
+    }
+}
+
+/// A packet for another node, and what has been decided about it. It is filled in step by step, as BPF's functions return
+/// only a number, and has no references, which the verifier would have to follow.
+struct Plan {
+    /// The fixed part as it came, and as it leaves.
+    fixed: Fixed,
+    onward: Fixed,
+    trail: Aligned<TRAIL>,
+    slot: [u8; WORD],
+    /// The kind of the first option, or zero.
+    first_option: u8,
+    sender: Sender,
+    device: u32,
+    hop_limit: u8,
+}
+
+pub fn take(arrived: &Arrived<'_>) -> Option<Action> {
+    let &Arrived { state, link, datagram, now, .. } = arrived;
+    let fixed = read_fixed(arrived)?;
+    let (trail, sender) = (Aligned::ZERO, Sender::default());
+    let plan = &mut Plan {
+        fixed,
+        onward: fixed,
+        trail,
+        slot: [0; _],
+        first_option: 0,
+        sender,
+        device: 0,
+        hop_limit: 0,
+    };
+    if datagram.is_run() && goes_one_way(datagram, &plan.fixed).is_none() {
+        link.all_flows.begin(now);
+        return None;
+    }
+    if read_rest(datagram, plan).and_then(|()| decide(arrived, plan)).is_none() {
+        must_follow(arrived, &plan.fixed, true);
+        return None;
+    }
+    if must_follow(arrived, &plan.fixed, false) {
+        return None;
+    }
+    datagram.verify()?;
+    let is_new = note_new(state, datagram, plan).is_some();
+    if !datagram.is_run() && !is_new {
+        link.repeats.fetch_add(1, Relaxed);
+        return Some(Action::Drop);
+    }
+    // Only the daemon can take a repeat out of a run.
+    if datagram.is_run()
+        && (!is_new || datagram.packet.make_writable(datagram.start + datagram.length).is_none())
+    {
+        link.all_flows.begin(now);
+        return None;
+    }
+    let onto = state.link(plan.sender.link.into())?;
+    let is_barred = onto.barred_ecn.load(Relaxed) >> (plan.sender.ecn & ecn::MASK) & 1;
+    let tos = plan.sender.ecn * (1 - is_barred as u8);
+    if rewrite(arrived, plan).is_none()
+        || datagram.send(plan.device, onto, [tos, plan.hop_limit], change_of_sum(arrived, plan)).is_none()
+    {
+        return Some(Action::Drop);
+    }
+    count(arrived, plan, onto);
+    Some(Action::Redirect)
+}
+
+/// The fixed part of the first datagram's header, if that is a packet for another node.
+fn read_fixed(arrived: &Arrived<'_>) -> Option<Fixed> {
+    let &Arrived { state, link, datagram, now, .. } = arrived;
+    let bytes = datagram.packet.get(datagram.start)?;
+    let fixed =
+        Fixed::read(bytes).filter(|fixed| fixed.dest() != 0 && fixed.dest() != state.me.load(Relaxed));
+    if bytes[0] == DATA_PIECE
+        || fixed.is_none() && datagram.is_run() && has_one_destination(datagram).is_none()
+    {
+        link.all_flows.begin(now);
+    }
+    fixed
+}
+
+/// Whether the datagram goes to the daemon, because it `needs_daemon` or because an earlier one of its flow is still there.
+#[inline(never)]
+fn must_follow(
+    &Arrived { state, link, from, datagram, now }: &Arrived<'_>,
+    fixed: &Fixed,
+    needs_daemon: bool,
+) -> bool {
+    let key = u64::from(fixed.flow().hash) << 48 | u64::from(fixed.dest()) << 32 | u64::from(from.device);
+    let (flow, caught_up) = (entry(&state.flows, mix(mix(key))), link.caught_up.load(Relaxed));
+    if needs_daemon {
+        flow.begin(now);
+    } else if !flow.takes(now, caught_up) {
+        return link.all_flows.takes(now, caught_up);
+    }
+    // The rest of a run may be of any flows.
+    if datagram.is_run() {
+        link.all_flows.begin(now);
+    }
+    true
+}
+
+#[inline(never)]
+fn read_rest(
+    datagram: &Datagram,
+    Plan { fixed, trail: listed, slot, first_option, .. }: &mut Plan,
+) -> Option<()> {
+    let (packet, start) = (datagram.packet, datagram.start);
+    let (trail, mut end) = (fixed.slot_offset() - Fixed::SIZE, fixed.options_offset());
+    if fixed.has_options() {
+        let [length, first] = packet.get(start + end)?;
+        (end, *first_option) = (end + 1 + usize::from(length), if length == 0 { 0 } else { first >> 4 });
+    }
+    // The header must end within the shortest datagram, which is the last.
+    if trail > TRAIL || end > (datagram.length - 1).checked_rem(datagram.stride)? {
+        return None;
+    }
+    *slot = packet.get(start + fixed.slot_offset())?;
+    if trail == 0 { Some(()) } else { packet.load(start + Fixed::SIZE, &mut listed.0, trail) }
+}
+
+#[inline(never)]
+fn decide(&Arrived { state, from, datagram, now, .. }: &Arrived<'_>, plan: &mut Plan) -> Option<()> {
+    let fixed = &plan.fixed;
+    let is_held = State::next_hop(state, fixed.dest()) == HELD;
+    if now > state.relays_until.load(Relaxed) || fixed.tag() != from.tag || is_held {
+        return None;
+    }
+    let (dest, is_copy) = (fixed.dest(), plan.first_option == COPY_OPTION);
+    let waypoint = Some(u16::from_be_bytes(plan.slot)).filter(|&slot| slot != EMPTY_SLOT);
+    let transit = Transit {
+        dest,
+        waypoint,
+        rule: fixed.rule(),
+        // The kernel lets no packet fall back on the vector, as its waypoint's link may only be closed for being paced.
+        is_copy_or_test: true,
+        visited: fixed.visited().into(),
+        ttl: fixed.ttl(),
+        is_on_trail: |node| node == from.neighbour || contains(&plan.trail, node),
+    };
+    let Hop { link: number, port: (link, to), .. } = step::relay(&state, transit).ok()?;
+    let onward = fixed.with_tos(ecn::merge(fixed.tos(), datagram.tos())?).relayed(to.tag)?;
+    // A DSCP in the outer header has an allowance, which the daemon keeps.
+    let shown = onward.tos() & link.copied_tos.load(Relaxed) as u8;
+    if shown > ecn::MASK || datagram.stride > link.limit.load(Relaxed) as usize || link.local.get()[0] == 0 {
+        return None;
+    }
+    let first = u16::from_be_bytes([plan.trail.0[0], plan.trail.0[1]]);
+    let ingress = if fixed.visited() == 1 { from.neighbour } else { first };
+    plan.sender = Sender { link: number, ingress, dest, priority: fixed.priority(), is_copy, ecn: shown };
+    // Datagrams that came with one hop limit by one device go one way.
+    let way = mix(u64::from(from.device) << 8 | u64::from(datagram.hop_limit()));
+    plan.hop_limit = if dest == to.neighbour { LAST_HOP } else { crate::hop_limit(way) };
+    (plan.onward, plan.device) = (onward, to.device);
+    Some(())
+}
+
+/// Whether a node's id is among the words of a trail. It compares four at once, as a branch for each would multiply the
+/// paths that the verifier must follow. No node has the id of the zeroes after the trail.
+fn contains(trail: &Aligned<TRAIL>, node: u16) -> bool {
+    const ONES: u64 = 0x0001_0001_0001_0001;
+    let words = (0..TRAIL / 8).map(|index| trail.word(index) ^ (u64::from(node.to_be()) * ONES));
+    words.fold(0, |found, word| found | word.wrapping_sub(ONES) & !word) & ONES << 15 != 0
+}
+
+/// Fails unless all datagrams of a run are for the first one's destination.
+#[inline(never)]
+fn has_one_destination(datagram: &Datagram) -> Option<()> {
+    let dest = |at| datagram.packet.get(at + 6).map(u16::from_be_bytes);
+    let first = dest(datagram.start)?;
+    datagram.each(|at, _| (dest(at)? == first).then_some(()))
+}
+
+/// Fails unless the datagrams of a run differ in nothing that a relay reads.
+#[inline(never)]
+fn goes_one_way(datagram: &Datagram, fixed: &Fixed) -> Option<()> {
+    let compared = fixed.options_offset() + if fixed.has_options() { 2 } else { 0 };
+    let but_the_flow = u64::from_ne_bytes([0xff, 0xc0, 0, 0xff, 0xff, 0xff, 0xff, 0xff]);
+    let (mut first, mut next) = (Aligned::<COMPARED>::ZERO, Aligned::<COMPARED>::ZERO);
+    (compared <= COMPARED).then(|| datagram.packet.load(datagram.start, &mut first.0, compared))??;
+    datagram.each(|at, _| {
+        datagram.packet.load(at, &mut next.0, compared)?;
+        let differs =
+            |index| (first.word(index) ^ next.word(index)) & if index == 1 { but_the_flow } else { u64::MAX };
+        ((0..COMPARED / 8).map(differs).fold(0, |all, word| all | word) == 0).then_some(())
+    })
+}
+
+/// Remembers each datagram, and fails if one was relayed a moment ago. A repeat would make up for a lost one in every count.
+#[inline(never)]
+fn note_new(state: &State, datagram: &Datagram, plan: &Plan) -> Option<()> {
+    if UNIQUE_OPTIONS >> (plan.first_option & 15) & 1 == 0 {
+        return Some(());
+    }
+    datagram.each(|at, length| {
+        let mut head = Aligned::<FINGERPRINTED>::ZERO;
+        datagram.packet.load(at, &mut head.0, length)?;
+        let last = u64::from_ne_bytes(datagram.packet.get(at + length - 8)?);
+        let fingerprint = mix(hash(mix(length as u64), &head.0) ^ last);
+        (entry(&state.relayed, fingerprint).swap(fingerprint, Relaxed) != fingerprint).then_some(())
+    })
+}
+
+#[inline(never)]
+fn rewrite(&Arrived { from, datagram, .. }: &Arrived<'_>, plan: &Plan) -> Option<()> {
+    // The flow, in the last two bytes of the fixed part, stays as each datagram has it.
+    let ([front @ .., _, _], sender) = (plan.onward.bytes(), from.neighbour.to_be_bytes());
+    datagram.each(|at, _| {
+        datagram.packet.store(at, &front)?;
+        datagram.packet.store(at + plan.fixed.slot_offset(), &sender)
+    })
+}
+
+/// What [`rewrite`] adds to a datagram's checksum. Those of a run are all made later, so they need nothing.
+#[inline(never)]
+fn change_of_sum(arrived: &Arrived<'_>, plan: &Plan) -> u32 {
+    // A slot lies at an odd offset.
+    let words = |fixed: Fixed, [high, low]: [u8; WORD]| {
+        let [first @ .., visited, _, _] = fixed.bytes();
+        [first, [visited, high, low, 0, 0, 0, 0, 0]].map(u64::from_ne_bytes)
+    };
+    let (before, after) =
+        (words(plan.fixed, plan.slot), words(plan.onward, arrived.from.neighbour.to_be_bytes()));
+    narrow(difference(before[0], after[0]) + difference(before[1], after[1]))
+}
+
+#[inline(never)]
+fn count(&Arrived { state, link, datagram, now, .. }: &Arrived<'_>, plan: &Plan, onto: &Link) {
+    let packets = datagram.length.div_ceil(datagram.stride.max(1)) as u64;
+    let count = [packets, datagram.length as u64 + packets * OUTER_HEADERS as u64];
+    link.relayed_in.add(count);
+    onto.relayed_out.add(count);
+    if u16::from_be_bytes(plan.slot) != EMPTY_SLOT {
+        link.detoured.fetch_add(packets, Relaxed);
+    }
+    senders::count(state, now, plan.sender, count, datagram.stride);
+}

@@ -1,0 +1,228 @@
+//! The memory that the program and the daemon both have mapped. All zeroes mean that nothing is relayed.
+//!
+//! Neither side ever waits for the other, so whatever must be read together is in one word. Times are the daemon's, in
+//! microseconds.
+#![cfg_attr(not(any(bpf, clippy)), allow(dead_code, reason = "only the program uses some parts"))]
+
+use core::sync::atomic::Ordering::Relaxed;
+use core::sync::atomic::{AtomicI64, AtomicU16, AtomicU32, AtomicU64};
+
+/// Links with higher numbers are left to the daemon.
+pub const LINKS: usize = 1024;
+/// A next hop of a destination that has none.
+pub const NO_LINK: u16 = u16::MAX;
+/// A next hop of a destination whose packets may have to wait for its restart, whichever link they would take.
+pub const HELD: u16 = u16::MAX - 1;
+
+/// For how long packets follow one that went to the daemon, if the daemon never catches up with them.
+const FOLLOW_FOR_US: u64 = 1_000_000;
+
+#[repr(C)]
+pub struct State {
+    /// The lease: nothing is relayed after this time.
+    pub relays_until: AtomicU64,
+    /// How far the daemon's clock is ahead of the kernel's.
+    pub clock_lead_us: AtomicI64,
+    /// This node's id.
+    pub me: AtomicU16,
+    pub links: [Link; LINKS],
+    /// By destination.
+    pub next_hops: [AtomicU16; 1 << 16],
+    /// By a hash of the flow and its link.
+    pub(crate) flows: [Diversion; 4096],
+    /// By a hash of the sender.
+    pub(crate) tallies: [Tally; 4096],
+    /// The fingerprints of the datagrams that were relayed last.
+    pub(crate) relayed: [AtomicU64; 8192],
+}
+
+impl State {
+    pub(crate) fn link(&self, number: u32) -> Option<&Link> {
+        ((number as usize) < LINKS).then(|| entry(&self.links, number.into()))
+    }
+
+    pub(crate) fn next_hop(&self, dest: u16) -> u16 {
+        entry(&self.next_hops, dest.into()).load(Relaxed)
+    }
+}
+
+/// One direction of a link, in one epoch. It is kept in one word, so a packet never leaves by another device than that of
+/// the neighbour whom its trail was checked for.
+#[derive(Clone, Copy, Default)]
+pub struct End {
+    /// The index of the interface. Zero means that the program leaves this direction alone.
+    pub device: u32,
+    pub neighbour: u16,
+    pub tag: u16,
+}
+
+impl End {
+    pub const fn pack(self) -> u64 {
+        (self.device as u64) << 32 | (self.neighbour as u64) << 16 | self.tag as u64
+    }
+
+    pub const fn unpack(word: u64) -> Self {
+        Self { device: (word >> 32) as u32, neighbour: (word >> 16) as u16, tag: word as u16 }
+    }
+}
+
+/// The daemon writes the fields up to `caught_up`, and the program the others.
+#[repr(C, align(64))]
+pub struct Link {
+    /// These two are packed [`End`]s.
+    pub inbound: AtomicU64,
+    pub outbound: AtomicU64,
+    /// Our address on the link, which is zero until it is known, and the neighbour's.
+    pub local: Address,
+    pub remote: Address,
+    /// The longest datagram that needs no cutting.
+    pub limit: AtomicU32,
+    /// The bits of a packet's TOS that the outer header shows.
+    pub copied_tos: AtomicU16,
+    /// Has the bit of each ECN value that the tunnel's path drops.
+    pub barred_ecn: AtomicU16,
+    /// What the daemon has counted as received, as of `caught_up`.
+    pub received_by_daemon: Counter,
+    /// The daemon has dealt with all that went to its socket before this time.
+    pub caught_up: AtomicU64,
+    /// When a datagram last went there.
+    pub(crate) passed_up: AtomicU64,
+    /// For datagrams whose flows cannot be told.
+    pub(crate) all_flows: Diversion,
+    /// What was relayed from the link, and onto it.
+    pub relayed_in: Counter,
+    pub detoured: AtomicU64,
+    pub repeats: AtomicU64,
+    pub relayed_out: Counter,
+    stamps: [Stamp; 16],
+}
+
+/// An IPv6 address as it is on the wire. A datagram that is sent while it changes may be lost.
+#[repr(C)]
+pub struct Address([AtomicU64; 2]);
+
+impl Address {
+    pub fn set(&self, octets: [u8; 16]) {
+        self.0
+            .iter()
+            .zip(octets.as_chunks().0)
+            .for_each(|(word, &bytes)| word.store(u64::from_ne_bytes(bytes), Relaxed));
+    }
+
+    pub(crate) fn get(&self) -> [u64; 2] {
+        [self.0[0].load(Relaxed), self.0[1].load(Relaxed)]
+    }
+}
+
+/// Datagrams, and their bytes with the outer headers.
+#[repr(C)]
+pub struct Counter([AtomicU64; 2]);
+
+impl Counter {
+    pub fn get(&self) -> [u64; 2] {
+        [self.0[0].load(Relaxed), self.0[1].load(Relaxed)]
+    }
+
+    pub fn set(&self, [packets, bytes]: [u64; 2]) {
+        self.0[0].store(packets, Relaxed);
+        self.0[1].store(bytes, Relaxed);
+    }
+
+    pub(crate) fn add(&self, [packets, bytes]: [u64; 2]) {
+        self.0[0].fetch_add(packets, Relaxed);
+        self.0[1].fetch_add(bytes, Relaxed);
+    }
+}
+
+/// What had been relayed from a link as a control packet passed on its way to the socket.
+#[repr(C)]
+struct Stamp {
+    key: AtomicU64,
+    relayed: Counter,
+}
+
+impl Link {
+    /// So many bytes at the start of a control packet tell it from the others that are on their way.
+    pub const STAMPED_BYTES: usize = 24;
+
+    fn stamp_of(&self, start: &[u8; Self::STAMPED_BYTES]) -> (u64, &Stamp) {
+        let key = hash(0, start);
+        (key, entry(&self.stamps, key))
+    }
+
+    pub(crate) fn stamp(&self, start: &[u8; Self::STAMPED_BYTES]) {
+        let (key, stamp) = self.stamp_of(start);
+        stamp.relayed.set(self.relayed_in.get());
+        stamp.key.store(key, Relaxed);
+    }
+
+    /// What had been relayed from the link before this control packet, which came by the socket. If that is no longer
+    /// known, it gives the present count.
+    pub fn relayed_before(&self, datagram: &[u8]) -> [u64; 2] {
+        let (key, stamp) = self.stamp_of(&core::array::from_fn(|at| datagram.get(at).copied().unwrap_or(0)));
+        let is_known = stamp.key.compare_exchange(key, 0, Relaxed, Relaxed).is_ok();
+        if is_known { stamp.relayed.get() } else { self.relayed_in.get() }
+    }
+
+    /// Makes it ready for another tunnel.
+    pub fn clear(&self) {
+        self.local.set([0; _]);
+        [&self.received_by_daemon, &self.relayed_in, &self.relayed_out]
+            .iter()
+            .for_each(|counter| counter.set([0; 2]));
+        [&self.detoured, &self.repeats].iter().for_each(|count| count.store(0, Relaxed));
+    }
+}
+
+/// Keeps packets from overtaking earlier ones that went to the daemon.
+#[repr(C)]
+pub(crate) struct Diversion {
+    last: AtomicU64,
+    until: AtomicU64,
+}
+
+impl Diversion {
+    /// Notes a packet that goes to the daemon for a reason of its own.
+    pub fn begin(&self, now: u64) {
+        self.last.store(now, Relaxed);
+        self.until.store(now + FOLLOW_FOR_US, Relaxed);
+    }
+
+    /// Says whether a packet must follow an earlier one to the daemon, and notes it if so.
+    pub fn takes(&self, now: u64, caught_up: u64) -> bool {
+        let follows = now < self.until.load(Relaxed) && self.last.load(Relaxed) >= caught_up;
+        if follows {
+            self.last.store(now, Relaxed);
+        }
+        follows
+    }
+}
+
+/// What one sender has relayed since the daemon was last told.
+#[repr(C)]
+pub(crate) struct Tally {
+    pub sender: AtomicU64,
+    pub told: AtomicU64,
+    /// The packets in the upper half, and their bytes in the lower.
+    pub untold: AtomicU64,
+    pub longest: AtomicU64,
+}
+
+/// Mixes whole words into `seed`. It is for spreading keys over tables, and keeps nothing secret.
+#[inline]
+pub(crate) fn hash<const N: usize>(seed: u64, bytes: &[u8; N]) -> u64 {
+    bytes.as_chunks().0.iter().fold(seed, |sum, &word| mix(sum ^ u64::from_le_bytes(word)))
+}
+
+#[inline]
+pub(crate) const fn mix(word: u64) -> u64 {
+    let product = word.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    product ^ product >> 32
+}
+
+/// The entry for a hash or an index, in a table whose length is a power of two. Older verifiers lose track of a number's
+/// bounds, so the compiler is kept from leaving the mask out.
+#[inline]
+pub(crate) fn entry<T, const N: usize>(table: &[T; N], index: u64) -> &T {
+    &table[core::hint::black_box(index) as usize & (N - 1)]
+}

@@ -1,0 +1,158 @@
+//! The kernel's relay on real daemons. Only root may load it, so for other users only the reason is tested.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::UdpSocket;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use neap_api::control::KernelRelay;
+use nix::sys::signal::Signal;
+use nix::sys::socket::{setsockopt, sockopt};
+
+use crate::world::World;
+
+impl World {
+    fn kernel_relay(&self, node: usize) -> KernelRelay {
+        self.status(node).and_then(|status| status.kernel_relay).unwrap_or_default()
+    }
+
+    /// Waits until node 2's kernel relays pings between the nodes 1 and 3.
+    fn until_the_kernel_relays(&self) {
+        self.until("the kernel relays", || {
+            let before = self.kernel_relay(2).packets;
+            self.attempt(1, "ping -c1 -W1 10.9.0.3").is_ok() && self.kernel_relay(2).packets >= before + 2
+        });
+    }
+
+    /// Sends numbered datagrams of these sizes in turn from node 1 to node 3, during `work`. That can see how many have been
+    /// sent. Gives the numbers as they arrived.
+    fn with_flow(&self, sizes: &[usize], work: impl FnOnce(&AtomicU32)) -> Vec<u32> {
+        let [sender, receiver] =
+            [1, 3].map(|node| self.within(node, || UdpSocket::bind("0.0.0.0:5300").unwrap()));
+        setsockopt(&receiver, sockopt::RcvBufForce, &(16 << 20)).unwrap();
+        receiver.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+        let (sent, is_over) = (AtomicU32::new(0), AtomicBool::new(false));
+        let send = || {
+            // The limit ends the thread if the test fails.
+            for (number, &size) in
+                (0..200_000_u32).zip(sizes.iter().cycle()).take_while(|_| !is_over.load(Relaxed))
+            {
+                let _ = sender.send_to(&number.to_be_bytes().repeat(size / 4), "10.9.0.3:5300");
+                sent.store(number + 1, Relaxed);
+                sleep(Duration::from_micros(200 * u64::from(number % 2)));
+            }
+        };
+        scope(|scope| {
+            scope.spawn(send);
+            work(&sent);
+            is_over.store(true, Relaxed);
+        });
+        let mut number = [0; 4];
+        std::iter::from_fn(|| receiver.recv(&mut number).ok().map(|_| u32::from_be_bytes(number))).collect()
+    }
+
+    fn until_more(&self, sent: &AtomicU32, more: u32) {
+        let enough = sent.load(Relaxed) + more;
+        self.until("more has been sent", || sent.load(Relaxed) >= enough);
+    }
+}
+
+#[test]
+fn the_kernel_relays_with_the_packages_capabilities_and_status_says_why_it_does_not() {
+    let mut world = World::chain(3);
+    let says = |world: &World, text: &str| {
+        world.until(text, || world.try_neap(2, "status").is_ok_and(|it| it.contains(text)))
+    };
+    if !neap_sandbox::is_real_root() {
+        world.ping(1, 3);
+        return says(&world, "user namespace");
+    }
+    let restart = |world: &mut World, capabilities: &str| {
+        fs::write(
+            world.path(2, "prelude"),
+            format!(r#"set -- setpriv --bounding-set -all,{capabilities} "$@""#),
+        )
+        .unwrap();
+        world.signal(2, Signal::SIGTERM);
+        assert!(world.reap(2));
+        world.start(2);
+    };
+    restart(&mut world, "+net_admin,+bpf,+perfmon");
+    world.until_the_kernel_relays();
+    says(&world, "from 2 of 2 tunnels");
+    // No thread keeps the capability that lets it read the kernel's memory, and the operator's hooks are free.
+    let threads =
+        world.run(2, &format!("grep -h CapPrm /proc/{}/task/*/status | sort -u", world.thread(2, "neap")));
+    assert_eq!(threads, "CapPrm:\t0000008000001000\n");
+    world.run(2, "tc qdisc add dev to1 ingress");
+
+    restart(&mut world, "+net_admin");
+    says(&world, "CAP_BPF");
+    world.converge();
+    world.ping(1, 3);
+    world.configure(2, "kernel_relay = false");
+    restart(&mut world, "+net_admin,+bpf,+perfmon");
+    says(&world, "kernel_relay = false");
+}
+
+#[test]
+fn a_flow_keeps_its_order_though_only_the_daemon_can_relay_its_large_packets() {
+    if !neap_sandbox::is_real_root() {
+        return;
+    }
+    let world = World::prepared(3, &[(1, 2), (2, 3)], |world| {
+        world.run(2, "ip link set to3 mtu 1280 && tc qdisc add dev to1 ingress_block 6327 ingress");
+    });
+    world.until_the_kernel_relays();
+    assert!(world.run(2, "tc filter show block 6327").contains("neap"));
+    let before = world.kernel_relay(2).packets;
+    let arrived = world.with_flow(&[1300, 100, 100, 100, 100, 100], |sent| world.until_more(sent, 6000));
+    assert!(arrived.len() >= 6000 && arrived.iter().copied().eq(0..arrived.len() as u32), "{arrived:?}");
+    assert!(world.kernel_relay(2).packets > before);
+}
+
+#[test]
+fn the_kernel_stops_relaying_for_a_daemon_that_is_paused_or_dead_and_no_packet_arrives_twice() {
+    if !neap_sandbox::is_real_root() {
+        return;
+    }
+    let mut world = World::chain(3);
+    let passed_on = |world: &World| {
+        let shown: serde_json::Value = serde_json::from_str(&world.run(2, "ip -s -j link show to3")).unwrap();
+        shown[0]["stats64"]["tx"]["packets"].as_u64().unwrap()
+    };
+    for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
+        world.until_the_kernel_relays();
+        let arrived = world.with_flow(&[100], |sent| {
+            world.until_more(sent, 1000);
+            world.signal(2, signal);
+            // Each packet that the kernel relays passes for a sign of life.
+            world.until("node 3 gives node 2 up", || world.status(3).unwrap().peers_up == 0);
+            let before = passed_on(&world);
+            world.until_more(sent, 1000);
+            assert!(passed_on(&world) < before + 10);
+            world.signal(2, Signal::SIGCONT);
+            world.until_more(sent, 1000);
+        });
+        assert!(arrived.len() >= 900 && BTreeSet::from_iter(&arrived).len() == arrived.len());
+    }
+    world.reap(2);
+    world.start(2);
+    world.until_the_kernel_relays();
+}
+
+#[test]
+fn a_tunnel_whose_data_the_firewall_drops_is_given_up_though_hellos_pass_it_by() {
+    if !neap_sandbox::is_real_root() {
+        return;
+    }
+    let world = World::chain(3);
+    world.until_the_kernel_relays();
+    world.firewall(2, "input", "iifname to1 udp dport 6327 drop");
+    world.until("the tunnel is down", || {
+        world.attempt(1, "ping -c1 -W0.1 10.9.0.2").is_err() && world.status(2).unwrap().peers_up == 1
+    });
+}

@@ -1,0 +1,386 @@
+//! Gives the same random and damaged packets to the kernel's relay and to the daemon's plane. The kernel must either leave
+//! a packet as it is, or do what the daemon does. Only root may load the program.
+
+use std::net::{Ipv6Addr, SocketAddrV6};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use aya::programs::{TestRun, TestRunOptions};
+use etherparse::{PacketBuilder, SlicedPacket, TransportSlice};
+use neap_config::PORT;
+use neap_core::{Arrival, Count, LinkId, NoTraffic, NodeId, Record, Router, Span, Table, Time};
+use neap_header::{EMPTY_SLOT, Fields, Fixed, FlowLabel, Rule, ecn};
+use neap_io::memory::{Datagram, Mail, Memory};
+use neap_packet::DataPacket;
+use neap_packet::path::{PLAIN, Path};
+use neap_plane::{Plane, Snapshot, Tunnel, Tunnels};
+use neap_relay::{Director, Hook, Program, Relay};
+use neap_sandbox::Namespace;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::rig::tunnel;
+use crate::socket::shell;
+
+/// The node under test is number 1. Its link `n` leads to node `n + 2`, and that to node `n + 12`. One more link is down.
+const LINKS: u16 = 5;
+const LIMIT: usize = 700;
+const NEXT: u32 = u32::MAX;
+const DROP: u32 = 2;
+const REDIRECT: u32 = 7;
+
+fn table() -> Table {
+    let ends = (0..LINKS).flat_map(|link| [(1, link + 2), (link + 2, link + 12)]);
+    let record = Record { name: "n".into(), ..Record::default() };
+    let mut routers: Vec<_> =
+        (1..=20).map(|id: u16| Router::new(NodeId(id), record.clone(), id.into(), Time(0))).collect();
+    let mut far_ends = std::collections::BTreeMap::new();
+    for ends in ends {
+        let [a, b] = [ends.0, ends.1]
+            .map(|id| usize::from(id) - 1)
+            .map(|node| (node, routers[node].add_link(Time(0), None)));
+        far_ends.extend([(a, b), (b, a)]);
+    }
+    let mut datagram = Vec::new();
+    for (now, node) in (1..2000).flat_map(|step| (0..20).map(move |node| (Time(step * 5000), node))) {
+        routers[node].advance(now, &NoTraffic);
+        while let Some(link) = routers[node].poll_transmit(now, &NoTraffic, &mut datagram) {
+            let (far, link) = far_ends[&(node, link)];
+            routers[far].receive(now, link, Arrival { at: now, data: Count::default() }, &datagram);
+        }
+    }
+    routers[0].table().clone()
+}
+
+/// The address of a link's near or far end.
+fn address(link: u16, is_far: bool) -> Ipv6Addr {
+    Ipv6Addr::new(0xfe80, 0, 0, 0, 0x1234 * link, 0, link, 1 + u16::from(is_far))
+}
+
+fn device(link: u16) -> u32 {
+    100 + u32::from(link)
+}
+
+fn path(link: u16) -> Path {
+    let remote = SocketAddrV6::new(address(link, true), PORT, 0, device(link));
+    Path { local: Some(address(link, false)), ..Path::to(remote, PLAIN) }
+}
+
+fn plane(table: &Table, io: Arc<Memory>, mail: Arc<Mail>) -> Arc<Plane> {
+    let tunnel = |link: u16| {
+        Some(Tunnel {
+            limit: Some(LIMIT),
+            copied: ecn::MASK,
+            ..tunnel(link.into(), path(link), Arc::default())
+        })
+    };
+    let config =
+        neap_config::Config::parse("n1.toml".as_ref(), "name = 'n1'\nid = 1\naddresses = ['10.9.0.1/32']");
+    let tunnels = Tunnels::new((0..=LINKS).map(tunnel).collect(), [].into(), None).into();
+    let plane =
+        Plane::new(Snapshot { table: table.clone(), tunnels, ..Snapshot::empty(&config.unwrap()) }, io, mail);
+    plane.vouch(neap_sys::now() + Span::secs(3600));
+    plane.into()
+}
+
+/// The kernel's relay, with a plane of its own that gets no packets.
+struct Kernel {
+    hook: Hook,
+    state: &'static neap_bpf::State,
+    director: Director,
+    plane: Arc<Plane>,
+    mail: Arc<Mail>,
+}
+
+impl Kernel {
+    /// Runs a test in a namespace that has the links' interfaces.
+    fn test(test: impl FnOnce(Self, &Table)) {
+        if !neap_sandbox::is_real_root() {
+            return assert!(Program::load().err().unwrap().contains("user namespace"));
+        }
+        let work = || {
+            (0..=LINKS).try_for_each(|link| {
+                shell(&format!("ip link add to{link} index {} type bridge", device(link)))
+            })?;
+            let (table, mail, (program, mut hook)) =
+                (table(), Arc::<Mail>::default(), Program::load().unwrap());
+            hook.set_links(&(0..=LINKS).map(|link| (device(link), LinkId(link))).collect())?;
+            let (state, plane) = (program.state, plane(&table, Memory::new(), mail.clone()));
+            let mut director = Director::new(Relay::new(plane.clone(), Some(Ok(program))).into());
+            director.renew(neap_sys::now(), Span::secs(3600));
+            (0..=LINKS)
+                .for_each(|link| state.links[usize::from(link)].local.set(address(link, false).octets()));
+            test(Self { hook, state, director, plane, mail }, &table);
+            Ok(())
+        };
+        Namespace::new().unwrap().within(work).unwrap();
+    }
+
+    /// Says that the daemon has dealt with all that it was given, and will do so at once from now on.
+    fn catch_up(&self) {
+        self.state.links.iter().for_each(|link| link.caught_up.store(u64::MAX, Relaxed));
+    }
+
+    /// Gives the program's verdict, and the frame after it. A `stride` makes the frame a run.
+    fn run(&mut self, link: u16, frame: &[u8], stride: usize) -> (u32, Vec<u8>) {
+        let (mut context, mut out) = ([0_u32; 48], vec![0; frame.len()]);
+        (context[10], context[44]) = (device(link), stride as u32);
+        let context = context.map(u32::to_ne_bytes);
+        let options = TestRunOptions {
+            data_in: Some(frame),
+            data_out: Some(&mut out),
+            ctx_in: Some(context.as_flattened()),
+            ..TestRunOptions::new()
+        };
+        (self.hook.entry().test_run(options).unwrap().return_value, out)
+    }
+
+    fn relays(&mut self, link: u16, datagram: &[u8]) -> bool {
+        self.run(link, &frame(link, 0, datagram), 0).0 == REDIRECT
+    }
+}
+
+fn frame(link: u16, tos: u8, datagram: &[u8]) -> Vec<u8> {
+    let [from, to] = [true, false].map(|is_far| address(link, is_far).octets());
+    let builder = PacketBuilder::ethernet2([2; 6], [4; 6]).ipv6(from, to, 64).udp(PORT, PORT);
+    let mut frame = vec![0; builder.size(datagram.len())];
+    builder.write_to_slice(&mut frame, datagram).unwrap();
+    (frame[14], frame[15]) = (0x60 | tos >> 4, tos << 4);
+    frame
+}
+
+/// What a frame that the kernel has sent is to the link's far end. Its checksum must be right, unless it is a run.
+fn sent(frame: &[u8], stride: usize) -> Vec<Datagram> {
+    let packet = SlicedPacket::from_ethernet(frame).unwrap();
+    let (ip, Some(TransportSlice::Udp(udp))) = (packet.net.unwrap(), packet.transport) else {
+        panic!("no UDP")
+    };
+    let ip = ip.ipv6_ref().unwrap().header().to_header();
+    assert!(stride != 0 || udp.to_header().calc_checksum_ipv6(&ip, udp.payload()) == Ok(udp.checksum()));
+    let link = Ipv6Addr::from(ip.destination).segments()[6];
+    assert_eq!([ip.source, ip.destination], [false, true].map(|is_far| address(link, is_far).octets()));
+    let datagram = |bytes: &[u8]| Datagram { path: path(link), tos: ip.traffic_class, bytes: bytes.into() };
+    udp.payload().chunks(if stride == 0 { usize::MAX } else { stride }).map(datagram).collect()
+}
+
+/// A packet that has come over a link by this trail, with this in the node's slot.
+fn datagram(fields: Fields, trail: &[u16], slot: u16, options: &[u8], payload: &[u8]) -> Vec<u8> {
+    let fields = Fields { visited: trail.len() as u8 + 1, has_options: !options.is_empty(), ..fields };
+    let ahead = [slot].into_iter().chain([EMPTY_SLOT; 8]).take(fields.slots_ahead.into());
+    let words =
+        trail.iter().copied().chain(ahead).chain(fields.has_tenant.then_some(77)).flat_map(u16::to_be_bytes);
+    let length = (!options.is_empty()).then_some(options.len() as u8);
+    Fixed::new(fields)
+        .bytes()
+        .into_iter()
+        .chain(words)
+        .chain(length)
+        .chain([options, payload].concat())
+        .collect()
+}
+
+/// A packet from link 0 for node 13, of this flow.
+fn ordinary(table: &Table, hash: u16, payload: &[u8]) -> Vec<u8> {
+    let (tag, flow) =
+        (table.port(LinkId(0)).unwrap().inbound.0 as u16, FlowLabel { hash, ..FlowLabel::default() });
+    datagram(
+        Fields { tag, flow, ttl: 64, dest: 13, slots_ahead: 2, ..Fields::default() },
+        &[],
+        EMPTY_SLOT,
+        &[],
+        payload,
+    )
+}
+
+/// Also says whether the packet is so ordinary that the kernel must not leave it to the daemon, if that can relay it.
+fn random_datagram(random: &mut ChaCha8Rng, table: &Table, link: u16) -> (Vec<u8>, bool) {
+    let fields = Fields {
+        label: random.random_range(0..32),
+        tag: table.port(LinkId(link)).map_or(0, |port| port.inbound.0 as u16),
+        tos: random.random(),
+        priority: random.random_range(0..3),
+        ttl: random.random_range(0..100),
+        dest: random.random_range(0..19),
+        rule: if random.random_ratio(1, 8) { Rule::Bound } else { Rule::AnyPath },
+        flow: FlowLabel { hash: random.random(), ..FlowLabel::default() },
+        slots_ahead: random.random_range(0..8),
+        has_tenant: random.random(),
+        ..Fields::default()
+    };
+    let nodes = random.random_range(0..5) * random.random_range(0..6);
+    let mut node = |_| {
+        if random.random_ratio(1, 8) { random.random_range(1..20) } else { random.random_range(1..=u16::MAX) }
+    };
+    let trail: Vec<u16> = (0..nodes).map(&mut node).collect();
+    let slot = if random.random() { EMPTY_SLOT } else { random.random_range(0..LINKS + 2) };
+    let [a, b, c, d] = random.random::<[u8; 4]>();
+    let options: [&[u8]; 4] =
+        [&[], &[0x14, a, b, c, d], &[0x98, 0, 0, 0, 1, a, b, c, d, 0x14, d, c, b, a], &[0x30]];
+    let payload: Vec<u8> = (0..random.random_range(1..LIMIT + 20)).map(|_| random.random()).collect();
+    let datagram = datagram(fields, &trail, slot, options[random.random_range(0..4)], &payload);
+    let has_way =
+        table.port(LinkId(slot)).is_some_and(|port| slot != link && !trail.contains(&port.neighbour.0));
+    let is_ordinary = nodes <= 16
+        && fields.slots_ahead > 0
+        && fields.dest != 0
+        && datagram.len() <= LIMIT
+        && (slot == EMPTY_SLOT || has_way);
+    (datagram, is_ordinary)
+}
+
+#[test]
+fn the_kernel_and_the_daemon_agree_on_a_million_random_and_damaged_packets() {
+    Kernel::test(|mut kernel, table| {
+        let seed = std::env::var("NEAP_SEED").map_or(1, |seed| seed.parse().unwrap());
+        let (random, memory) = (&mut ChaCha8Rng::seed_from_u64(seed), Memory::new());
+        let daemon = plane(table, memory.clone(), Arc::default());
+        let (mut relayed, mut left) = (0, 0);
+        kernel.catch_up();
+        for number in 0..1_000_000 {
+            let (link, tos) = (random.random_range(0..=LINKS), random.random::<u8>() & random.random::<u8>());
+            let (mut datagram, is_ordinary) = random_datagram(random, table, link);
+            let damages = random.random_range(0..2) * random.random_range(1..4);
+            for _ in 0..damages {
+                let at = random.random_range(0..datagram.len().min(40));
+                if random.random_ratio(1, 10) {
+                    datagram.truncate(at + 1)
+                } else {
+                    datagram[at] ^= 1 << random.random_range(0..8)
+                }
+            }
+            let mut frame = frame(link, tos, &datagram);
+            // The tunnel damages what the checksum covers.
+            let is_broken = random.random_ratio(1, 20);
+            let at = random.random_range(18..frame.len());
+            frame[at] ^= u8::from(is_broken && at != 21) << random.random_range(0..8);
+            let is_broken = is_broken && at != 21;
+            let (verdict, out) = kernel.run(link, &frame, 0);
+            let case = || format!("packet {number} of NEAP_SEED={seed}: {frame:02x?}");
+            if verdict == NEXT {
+                assert_eq!(out, frame, "{}", case());
+                left += 1;
+            }
+            if is_broken {
+                // One in 65,536 looks as if a device had yet to finish its checksum. The damage then stays in the checksum.
+                assert!(verdict == NEXT || (frame[60..62] == unfinished_checksum(&frame)), "{}", case());
+                continue;
+            }
+            if verdict == DROP {
+                kernel.director.relay().post_control_packets();
+                let posted =
+                    kernel.mail.take_packets().into_iter().map(|(envelope, bytes)| (envelope.link, bytes));
+                assert_eq!(Vec::from_iter(posted), [(LinkId(link), datagram)], "{}", case());
+                continue;
+            }
+            memory.arrive(Datagram { path: path(link), tos, bytes: datagram });
+            memory.step(&daemon);
+            let mut by_daemon = memory.take_sent();
+            if verdict == NEXT {
+                assert!(by_daemon.is_empty() || !is_ordinary || damages > 0, "{}", case());
+                continue;
+            }
+            let mut by_kernel = sent(&out, 0).remove(0);
+            relayed += 1;
+            // The kernel copies fields that only the next daemon reads, which must find the same in them.
+            let Ok(packet) = DataPacket::parse(&mut by_kernel.bytes) else {
+                assert!(damages > 0 && by_daemon.is_empty(), "{}", case());
+                continue;
+            };
+            let [Datagram { path, tos, bytes }] = &mut by_daemon[..] else { panic!("{}", case()) };
+            assert_eq!(
+                (*path, *tos, DataPacket::parse(bytes)),
+                (by_kernel.path, by_kernel.tos, Ok(packet)),
+                "{}",
+                case()
+            );
+        }
+        kernel.director.collect();
+        assert_eq!(kernel.plane.totals.read().relayed, relayed);
+        assert!(relayed > 150_000 && left > 150_000, "{relayed} were relayed, and {left} left to the daemon");
+    });
+}
+
+/// The sum of the pseudo-header alone.
+fn unfinished_checksum(frame: &[u8]) -> [u8; 2] {
+    internet_checksum::checksum(&[&frame[22..54], &frame[18..20], &[0, 17]].concat()).map(|byte| !byte)
+}
+
+#[test]
+fn a_run_is_relayed_only_if_all_of_it_goes_one_way_and_its_sender_is_metered() {
+    Kernel::test(|mut kernel, table| {
+        kernel.catch_up();
+        let datagrams =
+            [(1, 200), (2, 200), (3, 90)].map(|(flow, size)| ordinary(table, flow, &vec![flow as u8; size]));
+        let singly: Vec<_> =
+            datagrams.iter().flat_map(|one| sent(&kernel.run(0, &frame(0, 0, one), 0).1, 0)).collect();
+        let (run, stride) = (frame(0, 0, &datagrams.concat()), datagrams[0].len());
+        let (verdict, out) = kernel.run(0, &run, stride);
+        assert_eq!((verdict, sent(&out, stride)), (REDIRECT, singly));
+        // The last one has another tag, TTL, destination or waypoint.
+        for at in [3, 5, 7, 12] {
+            let mut datagrams = datagrams.clone();
+            datagrams[2][at] ^= 1;
+            let run = frame(0, 0, &datagrams.concat());
+            assert_eq!(kernel.run(0, &run, stride), (NEXT, run));
+        }
+
+        let bytes = 2 * (datagrams.concat().len() as u64 + 3 * 48);
+        let tunnels = kernel.plane.snapshot.load().tunnels.clone();
+        let meters: Vec<_> = tunnels.iter().map(|tunnel| &tunnel.meter).collect();
+        assert_eq!([meters[0].received.get(), meters[1].sent.get()], [Count { packets: 6, bytes }; 2]);
+        kernel.director.collect();
+        let senders = kernel.plane.traffic.all_senders(neap_sys::now());
+        let senders: Vec<_> =
+            senders.iter().map(|(link, sender)| (link.0, sender.ingress.0, sender.dest.0)).collect();
+        assert_eq!(senders, [(1, 2, 13)]);
+    });
+}
+
+#[test]
+fn nothing_overtakes_what_its_flow_has_in_the_daemon_and_a_hello_counts_the_data_before_it() {
+    Kernel::test(|mut kernel, table| {
+        let (small, other, large) =
+            (ordinary(table, 1, &[0; 9]), ordinary(table, 2, &[0; 9]), ordinary(table, 1, &[0; LIMIT]));
+        let hello = [0x10, 0, 0, 0, 0, 2, 0];
+        let link = &kernel.state.links[0];
+        assert_eq!(
+            [&small, &large, &small, &other].map(|packet| kernel.relays(0, packet)),
+            [true, false, false, true]
+        );
+        assert_eq!(kernel.run(0, &frame(0, 0, &hello), 0).0, NEXT);
+        assert!(kernel.relays(0, &other));
+        assert_eq!(link.relayed_before(&hello)[0], 2);
+
+        link.received_by_daemon.set([2, 0]);
+        link.caught_up.store(neap_sys::now().0 + 1, Relaxed);
+        assert_eq!(kernel.run(0, &frame(0, 0, &hello), 0).0, DROP);
+        assert!(kernel.relays(0, &small));
+        kernel.director.relay().post_control_packets();
+        assert_eq!(kernel.mail.take_packets()[0].0.arrival.data.packets, 5);
+    });
+}
+
+#[test]
+fn a_repeat_is_dropped_and_nothing_is_relayed_without_a_lease() {
+    Kernel::test(|mut kernel, table| {
+        kernel.catch_up();
+        let tag = table.port(LinkId(0)).unwrap().inbound.0 as u16;
+        let fields = Fields { tag, ttl: 64, dest: 13, slots_ahead: 1, ..Fields::default() };
+        let stamped = frame(0, 0, &datagram(fields, &[], EMPTY_SLOT, &[0x14, 1, 2, 3, 4], &[0; 30]));
+        assert_eq!([(); 2].map(|()| kernel.run(0, &stamped, 0).0), [REDIRECT, DROP]);
+
+        let (packet, ago) = (ordinary(table, 1, &[0; 9]), |ms: u64| Time(neap_sys::now().0 - 1000 * ms));
+        kernel.director.renew(ago(151), Span::ZERO);
+        assert!(!kernel.relays(0, &packet));
+        kernel.director.renew(ago(151), Span::secs(60));
+        assert!(kernel.relays(0, &packet));
+        // The restart gate of a new table is closed.
+        let snapshot = kernel.plane.snapshot.load_full();
+        kernel
+            .plane
+            .snapshot
+            .store(Snapshot { table: Table::new(NodeId(1)), ..Snapshot::clone(&snapshot) }.into());
+        kernel.director.renew(ago(0), Span::secs(60));
+        assert_eq!(kernel.state.relays_until.load(Relaxed), 0);
+    });
+}

@@ -1,0 +1,174 @@
+//! What the plane and the kernel's relay tell each other about a tunnel. `neap-relay` carries it between them.
+
+use std::hash::BuildHasher;
+use std::net::{Ipv6Addr, SocketAddrV6};
+use std::num::NonZero;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+
+use foldhash::quality::FixedState;
+use neap_bpf::records::{self, Relayed};
+use neap_bpf::{End, Link, PORT};
+use neap_core::{Arrival, Capabilities, Count, LinkId, NodeId, Priority, Table, Time, can_wait};
+use neap_header::Fixed;
+use neap_packet::Recorder;
+use neap_packet::path::{PLAIN, Path};
+
+use crate::mailbox::Envelope;
+use crate::meter::LinkMeter;
+use crate::plane::Plane;
+use crate::snapshot::Snapshot;
+use crate::totals::bump;
+use crate::tunnel::Tunnel;
+
+/// Why the kernel leaves a tunnel to the daemon.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hindrance {
+    Down,
+    Encrypted,
+    OldNeighbour,
+}
+
+impl Tunnel {
+    /// The index of its interface, if it is not encrypted.
+    pub fn device(&self) -> Option<u32> {
+        self.far_end.filter(|_| self.session.is_none()).map(|path| path.remote.scope_id())
+    }
+
+    /// Has its counts include those in `link` from now on.
+    pub fn share_counts(&self, link: &'static Link) {
+        let LinkMeter { sent, received, in_kernel, .. } = &*self.meter;
+        _ = (
+            sent.in_kernel.set(&link.relayed_out),
+            received.in_kernel.set(&link.relayed_in),
+            in_kernel.set(link),
+        );
+    }
+
+    /// Lets the kernel take the tunnel's packets, and send by it while there is no queue to keep. After an error it does neither.
+    pub fn open_to_kernel(&self, table: &Table, link: &Link) -> Result<(), Hindrance> {
+        let port = table.port(self.link).ok_or(Hindrance::Down)?;
+        let device = self.device().ok_or(Hindrance::Encrypted)?;
+        let path = self.far_end.filter(|path| !path.remote.ip().is_multicast()).ok_or(Hindrance::Down)?;
+        if !port.capabilities.has(Capabilities::RELAY_HEADER) {
+            return Err(Hindrance::OldNeighbour);
+        }
+        link.remote.set(path.remote.ip().octets());
+        link.limit.store(self.limit.unwrap_or(0) as u32, Relaxed);
+        link.copied_tos.store(self.copied.into(), Relaxed);
+        self.share_barred_marks(link);
+        let end =
+            |tag: neap_core::EpochTag| End { device, neighbour: port.neighbour.0, tag: tag.0 as u16 }.pack();
+        let is_open = table.open_port(self.link).is_some()
+            && table.pace(self.link).is_none()
+            && !self.is_draining(table);
+        link.outbound.store(if is_open { end(port.outbound) } else { 0 }, Release);
+        link.inbound.store(end(port.inbound), Release);
+        Ok(())
+    }
+
+    /// The [hop limit](neap_bpf::hop_limit) that keeps a datagram out of runs with others that the neighbour would treat
+    /// differently. A host that has no relay in its own kernel takes its neighbours to have none, and makes longer runs.
+    pub(crate) fn hop_limit_for(&self, datagram: &[u8]) -> Option<u8> {
+        let from = End::unpack(self.meter.in_kernel.get()?.inbound.load(Relaxed));
+        let fixed = Fixed::read(*datagram.first_chunk()?)
+            .filter(|fixed| from.device != 0 && fixed.dest() != from.neighbour)?;
+        // All that a relay reads, and the length and the kind of the options, but not the flow.
+        let after =
+            datagram.get(Fixed::SIZE..fixed.options_offset() + 2 * usize::from(fixed.has_options()))?;
+        let hash = FixedState::default().hash_one((&datagram[..Fixed::SIZE - 2], fixed.rule() as u8, after));
+        Some(neap_bpf::hop_limit(hash))
+    }
+
+    /// Whether its pace has ended, but its queue still has packets that the kernel would overtake.
+    pub fn is_draining(&self, table: &Table) -> bool {
+        table.pace(self.link).is_none() && self.meter.backlog.is_in_use()
+    }
+
+    fn share_barred_marks(&self, link: &Link) {
+        let barred = self.meter.marks.barred();
+        link.barred_ecn.store(barred.iter().map(|&tos| 1_u16.unbounded_shl(tos.into())).sum(), Relaxed);
+    }
+}
+
+impl LinkMeter {
+    /// Takes note of a control packet that has come by this path and a socket. Gives the data that came before it.
+    pub(crate) fn note_control(&self, path: &Path, datagram: &[u8]) -> Count {
+        // An interface may have several addresses. The kernel is to use the one that the neighbour knows us by.
+        if let Some((link, local)) =
+            self.in_kernel.get().zip(path.local.filter(Ipv6Addr::is_unicast_link_local))
+        {
+            link.local.set(local.octets());
+        }
+        self.received.with(self.in_kernel.get().map_or([0; 2], |link| link.relayed_before(datagram)))
+    }
+}
+
+/// The links that a batch has datagrams from, each with its device and the daemon's count of what it has received.
+#[derive(Default)]
+pub struct Heard(Vec<(&'static Link, u32, Count)>);
+
+impl Heard {
+    pub(crate) fn add(&mut self, tunnel: &Tunnel) {
+        if let Some((&link, device)) = tunnel.meter.in_kernel.get().zip(tunnel.device()) {
+            self.0.pop_if(|&mut (_, last, _)| last == device);
+            self.0.push((link, device, tunnel.meter.received.with([0; 2])));
+        }
+    }
+
+    /// Tells the kernel that the daemon has caught up with these links. Call it once the batch is finished. `read_until`
+    /// gives the time before which all of a device's datagrams have been read, if the batch has moved that on.
+    pub fn report(&mut self, read_until: impl Fn(u32) -> Option<Time>) {
+        for (link, device, Count { packets, bytes }) in self.0.drain(..) {
+            if let Some(until) = read_until(device) {
+                link.received_by_daemon.set([packets, bytes]);
+                link.caught_up.store(until.0, Release);
+            }
+        }
+    }
+}
+
+impl Plane {
+    /// Gives the control thread a control packet that the kernel has taken off a tunnel.
+    pub fn post(&self, snapshot: &Snapshot, arrival: records::Arrival, datagram: &mut [u8]) {
+        let octets = arrival.addresses.map(u64::to_ne_bytes);
+        let [from, to] = [0, 1].map(|index| Ipv6Addr::from(octets.as_flattened().as_chunks::<16>().0[index]));
+        let remote = SocketAddrV6::new(from, PORT, 0, arrival.device);
+        let Some((link, tunnel)) = snapshot.tunnels.source(remote) else { return };
+        if tunnel.repeats().is_some_and(|repeats| repeats.is_repeat(datagram)) {
+            return;
+        }
+        let path = Path { remote, local: Some(to), device: NonZero::new(arrival.device), socket: PLAIN };
+        let [packets, bytes] = arrival.data;
+        let arrival = Arrival { at: Time(arrival.at_us), data: Count { packets, bytes } };
+        let envelope = Envelope { link, serial: tunnel.serial, path, keys: 0, arrival };
+        if !self.mailbox.packet(envelope, datagram, can_wait(datagram)) {
+            bump(&self.totals.overload_drops, 1);
+        }
+    }
+}
+
+impl Snapshot {
+    /// Notes packets that the kernel has relayed, as the daemon notes those that it sends.
+    pub fn note_relayed(
+        &self,
+        Relayed { sender, at_us, packets, bytes, longest }: Relayed,
+        recorder: &mut Recorder,
+    ) {
+        let link = LinkId(sender.link);
+        let Some(tunnel) = self.tunnels.get(link) else { return };
+        tunnel.note_size(longest as usize);
+        if sender.ecn != 0 {
+            // A mark that is in use gets tested, and the result must reach the kernel.
+            tunnel.meter.marks.outer(sender.ecn);
+            tunnel.meter.in_kernel.get().inspect(|link| tunnel.share_barred_marks(link));
+        }
+        if sender.is_copy {
+            bump(&tunnel.meter.unqueued_copy_bytes, bytes as usize);
+        }
+        let (at, rank) = (Time(at_us), (Priority::from_bits(sender.priority), sender.is_copy));
+        for number in 0..packets {
+            let size = (bytes + number) / packets;
+            recorder.count_sender(at, link, NodeId(sender.ingress), NodeId(sender.dest), rank, size as usize);
+        }
+    }
+}

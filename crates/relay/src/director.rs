@@ -1,0 +1,206 @@
+//! The control thread's part: it writes each snapshot into the kernel's tables, and renews the lease.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+
+use neap_api::control::KernelRelay;
+use neap_bpf::{HELD, LINKS, Link, NO_LINK, State};
+use neap_core::{LinkId, NodeId, Span, Table, Time};
+use neap_plane::{Hindrance, Snapshot, bump};
+
+use crate::Relay;
+
+/// For how long after a turn of the control thread the kernel relays. Neighbours take relayed packets for a sign of life,
+/// so this delays the repair around a daemon that is paused. An idle daemon takes a turn every 113 ms.
+const LEASE: Span = Span::millis(150);
+
+/// What the director knows of one of the kernel's links.
+#[derive(Clone, Default)]
+struct Slot {
+    /// That of the tunnel whose counts it has.
+    serial: Option<u64>,
+    /// Its interface, if the kernel may take its packets.
+    device: Option<u32>,
+    /// The packets relayed, those of them on detours, and the repeats, as far as the node's totals include them.
+    counted: [u64; 3],
+}
+
+pub struct Director {
+    relay: Arc<Relay>,
+    /// The snapshot that the kernel's tables have.
+    written: Option<Arc<Snapshot>>,
+    /// A link is to be opened as soon as its queue is empty.
+    is_draining: bool,
+    held: BTreeSet<NodeId>,
+    slots: Vec<Slot>,
+    wanted: Option<BTreeMap<u32, LinkId>>,
+    /// What keeps tunnels that are up from the kernel.
+    reasons: BTreeSet<&'static str>,
+    packets: u64,
+}
+
+impl Director {
+    pub fn new(relay: Arc<Relay>) -> Self {
+        let (held, reasons) = Default::default();
+        Self {
+            relay,
+            written: None,
+            is_draining: false,
+            held,
+            slots: Vec::new(),
+            wanted: None,
+            reasons,
+            packets: 0,
+        }
+    }
+
+    pub fn relay(&self) -> &Relay {
+        &self.relay
+    }
+
+    fn state(&self) -> Option<&'static State> {
+        Some(self.relay.program()?.state)
+    }
+
+    /// Brings the plane's meters and totals up to date with what the kernel has relayed.
+    pub fn collect(&mut self) {
+        let Some(state) = self.state() else { return };
+        self.relay.note_senders();
+        let mut more = [0; 3];
+        for (slot, link) in self.slots.iter_mut().zip(&state.links) {
+            let counts = [link.relayed_in.get()[0], link.detoured.load(Relaxed), link.repeats.load(Relaxed)];
+            for ((sum, count), counted) in more.iter_mut().zip(counts).zip(&mut slot.counted) {
+                *sum += count - std::mem::replace(counted, count);
+            }
+        }
+        let ([relayed, detoured, repeats], plane) = (more, &self.relay.plane);
+        self.packets += relayed;
+        bump(&plane.totals.relayed, relayed as usize);
+        bump(&plane.totals.replay_drops, repeats as usize);
+        plane.traffic.count_detoured(detoured);
+    }
+
+    /// Writes the plane's snapshot, if it is new. Call it before any packet leaves that the node has made since it
+    /// published that, as a neighbour may act on the packet at once.
+    pub fn follow(&mut self) {
+        let Some(state) = self.state() else { return };
+        let snapshot = self.relay.plane.snapshot.load();
+        if !self.written.as_ref().is_some_and(|written| Arc::ptr_eq(written, &snapshot)) {
+            self.write(state, Arc::clone(&snapshot));
+        }
+    }
+
+    /// Ends a turn that began at `now`. A host that runs late gets as much `grace` as its neighbours give it. Otherwise a
+    /// lapse would hand its daemon all the transit just when that is short of processor time.
+    pub fn renew(&mut self, now: Time, grace: Span) {
+        let Some(state) = self.state() else { return };
+        let (good_until, snapshot) = self.relay.plane.load();
+        let until = if snapshot.table.transit() { good_until.min(now + LEASE + grace) } else { Time(0) };
+        if self.is_draining || !self.held.is_empty() {
+            self.write(state, snapshot);
+        }
+        self.follow();
+        state.relays_until.store(until.0, Release);
+    }
+
+    fn write(&mut self, state: &'static State, snapshot: Arc<Snapshot>) {
+        if !snapshot.table.transit() {
+            state.relays_until.store(0, Release);
+        }
+        let earlier = self.written.replace(snapshot.clone());
+        if earlier.is_none() {
+            state.me.store(snapshot.table.me().0, Relaxed);
+            state.next_hops.iter().for_each(|next_hop| next_hop.store(NO_LINK, Relaxed));
+        }
+        let empty = Table::new(snapshot.table.me());
+        self.write_next_hops(state, &snapshot, earlier.as_ref().map_or(&empty, |earlier| &earlier.table));
+        self.write_links(state, &snapshot);
+        if earlier.is_none_or(|earlier| !Arc::ptr_eq(&earlier.tunnels, &snapshot.tunnels)) {
+            let served = snapshot.tunnels.iter().filter(|tunnel| tunnel.link.index() < LINKS);
+            let wanted = Some(served.filter_map(|tunnel| Some((tunnel.device()?, tunnel.link))).collect());
+            if self.wanted != wanted {
+                self.wanted = wanted;
+                self.relay.wanted.lock().clone_from(&self.wanted);
+                self.relay.wanted_changed.notify_one();
+            }
+        }
+    }
+
+    fn write_next_hops(
+        &mut self,
+        state: &State,
+        Snapshot { table, awaited, .. }: &Snapshot,
+        earlier: &Table,
+    ) {
+        let before = std::mem::replace(&mut self.held, &awaited.nodes | &awaited.held);
+        // Packets that have waited for a node leave slowly, and later ones must stay behind them.
+        if self.relay.plane.waiting.is_in_use() {
+            self.held.extend(&before);
+        }
+        for dest in before.symmetric_difference(&self.held).copied().chain(table.changed_next_hops(earlier)) {
+            let link = table.next_hop(dest).map_or(NO_LINK, |link| link.0);
+            state.next_hops[usize::from(dest.0)]
+                .store(if self.held.contains(&dest) { HELD } else { link }, Release);
+        }
+    }
+
+    fn write_links(&mut self, state: &'static State, Snapshot { table, tunnels, .. }: &Snapshot) {
+        self.slots.iter_mut().for_each(|slot| slot.device = None);
+        (self.is_draining, self.reasons) = Default::default();
+        for tunnel in tunnels.iter() {
+            let index = tunnel.link.index();
+            let Some(link) = state.links.get(index) else {
+                self.reasons.insert("the kernel's relay has room for 1,024 tunnels");
+                break;
+            };
+            self.slots.resize(self.slots.len().max(index + 1), Slot::default());
+            if self.slots[index].serial != Some(tunnel.serial) {
+                close(link);
+                self.collect();
+                link.clear();
+                self.slots[index] = Slot { serial: Some(tunnel.serial), ..Slot::default() };
+                tunnel.share_counts(link);
+            }
+            self.is_draining |= tunnel.is_draining(table);
+            match tunnel.open_to_kernel(table, link) {
+                Ok(()) => self.slots[index].device = tunnel.device(),
+                Err(hindrance) => self.reasons.extend(describe(hindrance)),
+            }
+        }
+        self.slots
+            .iter()
+            .zip(&state.links)
+            .filter(|(slot, _)| slot.device.is_none())
+            .for_each(|(_, link)| close(link));
+    }
+
+    /// Makes the plane's status true, for a question that is about to be answered.
+    pub fn report(&mut self) {
+        self.collect();
+        let refusals = self.relay.refusals.lock();
+        let mut reasons: BTreeSet<_> =
+            refusals.values().map(String::as_str).chain(self.reasons.iter().copied()).collect();
+        reasons
+            .extend(self.relay.program.get().and_then(|program| program.as_ref().err()).map(String::as_str));
+        let devices = self.slots.iter().filter_map(|slot| slot.device);
+        *self.relay.plane.kernel_relay.lock() = Some(KernelRelay {
+            tunnels: devices.filter(|device| !refusals.contains_key(device)).count(),
+            packets: self.packets,
+            reasons: reasons.into_iter().map(String::from).collect(),
+        });
+    }
+}
+
+fn close(link: &Link) {
+    link.inbound.store(0, Release);
+    link.outbound.store(0, Release);
+}
+
+fn describe(hindrance: Hindrance) -> Option<&'static str> {
+    match hindrance {
+        Hindrance::Down => None,
+        Hindrance::Encrypted => Some("only the daemon has the keys of built-in tunnels"),
+        Hindrance::OldNeighbour => Some("a neighbour runs version 0.4.1"),
+    }
+}

@@ -1,0 +1,168 @@
+//! Loads the kernel's relay, keeps it on the tunnels, and keeps it in step with the forwarding plane.
+//!
+//! The program is `neap-bpf`, and `docs/design/kernel-relay.md` explains the design. Four threads have a part in it:
+//!
+//! | thread | does |
+//! |---|---|
+//! | relay | loads the program, and attaches it to tunnels as they come. It may wait for the kernel's routing lock |
+//! | control | has the [`Director`], which writes the tables and renews the lease. It empties both rings in each turn |
+//! | forward | empties the ring of control packets before it posts one of its own |
+//! | senders | empties the ring of senders when that fills between two turns |
+
+mod attach;
+mod director;
+mod program;
+
+use std::collections::BTreeMap;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, OnceLock};
+use std::{io, thread};
+
+use neap_bpf::records::{Arrival, Relayed};
+use neap_core::LinkId;
+use neap_packet::Recorder;
+use neap_plane::Plane;
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+use parking_lot::{Condvar, Mutex};
+
+pub use self::attach::Attachments;
+pub use self::director::Director;
+pub use self::program::{Hook, Program};
+
+/// The most records that are taken from a ring at one go. The kernel may add them as fast as they are read.
+const MOST_RECORDS: usize = 4096;
+
+/// What the threads share.
+pub struct Relay {
+    plane: Arc<Plane>,
+    /// It is empty until the program has been loaded, or has the reason why it will not be.
+    program: OnceLock<Result<Program, String>>,
+    recorder: Mutex<Recorder>,
+    /// The link of each interface that the program is wanted on, if that has changed.
+    wanted: Mutex<Option<BTreeMap<u32, LinkId>>>,
+    wanted_changed: Condvar,
+    /// Why the program could not be attached to an interface.
+    refusals: Mutex<BTreeMap<u32, String>>,
+}
+
+/// The thread that loads the program, before it has been given a plane.
+pub struct Loader(Sender<(Arc<Relay>, Attachments)>);
+
+impl Loader {
+    /// Call this before any other thread is started. It takes `CAP_PERFMON` from the caller, and the new thread gives
+    /// that up once the program is loaded. Without it the kernel's verifier refuses the program, but whoever keeps it can
+    /// read all of the kernel's memory.
+    pub fn spawn() -> io::Result<Self> {
+        let (sender, receiver) = mpsc::channel::<(Arc<Relay>, Attachments)>();
+        let serve = move || {
+            let Ok((relay, attachments)) = receiver.recv() else { return };
+            let loaded = relay.program.get().is_none().then(Program::load);
+            give_up_perfmon();
+            match loaded {
+                Some(Ok((program, hook))) => relay.serve(program, hook, &attachments),
+                Some(Err(reason)) => _ = relay.program.set(Err(reason)),
+                None => {}
+            }
+            attachments.clear();
+        };
+        thread::Builder::new().name("relay".into()).spawn(serve)?;
+        give_up_perfmon();
+        Ok(Self(sender))
+    }
+
+    /// Has the program loaded meanwhile, unless there is a reason to `refrain`.
+    pub fn start(self, plane: Arc<Plane>, attachments: Attachments, refrain: Option<&str>) -> Arc<Relay> {
+        let relay = Arc::new(Relay::new(plane, refrain.map(|reason| Err(reason.into()))));
+        self.0.send((relay.clone(), attachments)).expect("the thread waits for this");
+        relay
+    }
+}
+
+fn give_up_perfmon() {
+    for set in [caps::CapSet::Effective, caps::CapSet::Permitted] {
+        // Any thread may lower its own capabilities, unless a filter of system calls forbids it.
+        if let Err(error) = caps::drop(None, set, caps::Capability::CAP_PERFMON) {
+            tracing::debug!("cannot give up CAP_PERFMON: {error}");
+        }
+    }
+}
+
+impl Relay {
+    /// `program` is the outcome of loading it, if that is known already.
+    pub fn new(plane: Arc<Plane>, program: Option<Result<Program, String>>) -> Self {
+        Self {
+            recorder: Recorder::new(plane.traffic.clone()).into(),
+            plane,
+            program: program.map_or_else(OnceLock::new, OnceLock::from),
+            wanted: Mutex::default(),
+            wanted_changed: Condvar::new(),
+            refusals: Mutex::default(),
+        }
+    }
+
+    fn program(&self) -> Option<&Program> {
+        self.program.get()?.as_ref().ok()
+    }
+
+    /// The work of the relay's thread.
+    fn serve(self: &Arc<Self>, program: Program, mut hook: Hook, attachments: &Attachments) -> ! {
+        _ = self.program.set(Ok(program));
+        let relay = self.clone();
+        if let Err(error) = thread::Builder::new().name("senders".into()).spawn(move || relay.watch_senders())
+        {
+            tracing::warn!("under load, relief may not know all senders: cannot start a thread: {error}");
+        }
+        loop {
+            let mut guard = self.wanted.lock();
+            self.wanted_changed.wait_while(&mut guard, |wanted| wanted.is_none());
+            let wanted = guard.take().unwrap_or_default();
+            drop(guard);
+            let refusals = attachments.update(&mut hook, &wanted);
+            *self.refusals.lock() = refusals;
+        }
+    }
+
+    fn watch_senders(&self) -> io::Result<()> {
+        let program = self.program().expect("it has been loaded");
+        // The ring nearly always has records, and the program signals only when it has many.
+        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        epoll.add(&*program.senders.lock(), EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, 0))?;
+        loop {
+            _ = epoll.wait(&mut [EpollEvent::empty()], EpollTimeout::NONE);
+            while self.note_senders() == MOST_RECORDS {}
+        }
+    }
+
+    /// Passes the records of senders on to the plane's meters, unless another thread is at it. Says how many there were.
+    fn note_senders(&self) -> usize {
+        let Some(mut ring) = self.program().and_then(|program| program.senders.try_lock()) else { return 0 };
+        let (snapshot, mut recorder, mut count) = (self.plane.snapshot.load(), self.recorder.lock(), 0);
+        while count < MOST_RECORDS
+            && let Some(record) = ring.next()
+        {
+            Relayed::read(&record).inspect(|&relayed| snapshot.note_relayed(relayed, &mut recorder));
+            count += 1;
+        }
+        recorder.flush();
+        count
+    }
+
+    /// Moves the control packets from the kernel's ring into the plane's mailbox.
+    pub fn post_control_packets(&self) {
+        let Some(program) = self.program() else { return };
+        let (mut ring, snapshot, mut copy) = (program.control.lock(), self.plane.snapshot.load(), Vec::new());
+        for _ in 0..MOST_RECORDS {
+            let Some(record) = ring.next() else { break };
+            if let Some((arrival, datagram)) = Arrival::read(&record) {
+                datagram.clone_into(&mut copy);
+                self.plane.post(&snapshot, arrival, &mut copy);
+            }
+        }
+    }
+
+    /// A file that is readable while the ring has control packets. A thread that sleeps on it is woken only for urgent ones.
+    pub fn control_ring(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.program()?.control_file.as_fd())
+    }
+}

@@ -1,0 +1,101 @@
+//! Loads the program into the kernel.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::Context;
+use aya::maps::{HashMap, Map, MapData, ProgramArray, RingBuf};
+use aya::programs::SchedClassifier;
+use aya::{Ebpf, EbpfLoader, VerifierLogLevel};
+use caps::{CapSet, Capability};
+use neap_bpf::State;
+use neap_core::LinkId;
+use parking_lot::Mutex;
+
+/// The ways to and from the loaded program.
+pub struct Program {
+    pub state: &'static State,
+    pub(crate) control: Mutex<RingBuf<MapData>>,
+    /// The same ring, for waiting on it without the lock.
+    pub(crate) control_file: OwnedFd,
+    pub(crate) senders: Mutex<RingBuf<MapData>>,
+}
+
+/// What puts the program on interfaces. The program stops working when this is dropped, wherever it is attached.
+pub struct Hook {
+    loaded: Ebpf,
+    links: HashMap<MapData, u32, u32>,
+    _while_alive: ProgramArray<MapData>,
+}
+
+impl Program {
+    /// An error says what the operator can do.
+    pub fn load() -> Result<(Self, Hook), String> {
+        Self::try_loading().map_err(|error| {
+            let is_refused = |cause: &io::Error| cause.kind() == io::ErrorKind::PermissionDenied;
+            let has = |capability| caps::has_cap(None, CapSet::Effective, capability).unwrap_or(false);
+            let is_made = !error.chain().filter_map(|cause| cause.downcast_ref()).any(is_refused);
+            let may_load = has(Capability::CAP_SYS_ADMIN) || has(Capability::CAP_PERFMON);
+            if may_load && (is_made || error.is::<aya::programs::ProgramError>()) {
+                // The verifier's log ends with its objection, and then its statistics.
+                let text = format!("{error:#}");
+                let objection = text.lines().rfind(|line| !line.is_empty() && !line.starts_with("processed"));
+                format!(
+                    "the kernel refuses the program, which needs Linux 6.6: {}",
+                    objection.unwrap_or_default()
+                )
+            } else {
+                "BPF needs CAP_BPF, CAP_PERFMON and the bpf system call, outside any user namespace".into()
+            }
+        })
+    }
+
+    fn try_loading() -> anyhow::Result<(Self, Hook)> {
+        let object = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program.o"));
+        let mut loaded =
+            EbpfLoader::new().btf(None).verifier_log_level(VerifierLogLevel::DEBUG).load(object)?;
+        let mut map = |name| loaded.take_map(name).context("the program lacks a map");
+        let Map::Array(state) = map("STATE")? else { anyhow::bail!("the state is no array") };
+        let (control, senders) = (RingBuf::try_from(map("CONTROL")?)?, RingBuf::try_from(map("SENDERS")?)?);
+        let (links, mut while_alive) =
+            (map("DEVICES")?.try_into()?, ProgramArray::try_from(map("WHILE_ALIVE")?)?);
+        for name in ["neap", "neap_relay"] {
+            classifier(&mut loaded, name).load()?;
+        }
+        while_alive.set(0, classifier(&mut loaded, "neap_relay").fd()?, 0)?;
+        let state = neap_sys::bpf::share_state(state.fd().as_fd())?;
+        state.clock_lead_us.store(neap_sys::clock_lead_us(), Relaxed);
+        let control_file = control.as_fd().try_clone_to_owned()?;
+        let program = Self { state, control: control.into(), control_file, senders: senders.into() };
+        Ok((program, Hook { loaded, links, _while_alive: while_alive }))
+    }
+}
+
+fn classifier<'a>(loaded: &'a mut Ebpf, name: &str) -> &'a mut SchedClassifier {
+    loaded
+        .program_mut(name)
+        .and_then(|program| program.try_into().ok())
+        .expect("the object has this classifier")
+}
+
+impl Hook {
+    /// What interfaces are to run.
+    pub fn entry(&mut self) -> &SchedClassifier {
+        classifier(&mut self.loaded, "neap")
+    }
+
+    pub(crate) fn entry_file(&mut self) -> BorrowedFd<'_> {
+        self.entry().fd().expect("it has been loaded").as_fd()
+    }
+
+    /// Tells the program the link of each interface.
+    pub fn set_links(&mut self, wanted: &BTreeMap<u32, LinkId>) -> anyhow::Result<()> {
+        let known: Vec<_> = self.links.keys().collect::<Result<_, _>>()?;
+        for device in known.iter().filter(|device| !wanted.contains_key(device)) {
+            self.links.remove(device)?;
+        }
+        Ok(wanted.iter().try_for_each(|(device, link)| self.links.insert(device, u32::from(link.0), 0))?)
+    }
+}

@@ -1,0 +1,70 @@
+//! The uses of BPF that aya does not offer: links that pass from one daemon to the next, and a map as shared memory.
+
+use std::io;
+use std::num::NonZero;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+
+use neap_bpf::State;
+use nix::errno::Errno;
+use nix::sys::mman::{MapFlags, ProtFlags, mmap};
+
+const GET_INFO: i32 = 15;
+pub(crate) const LINK_CREATE: i32 = 28;
+const LINK_UPDATE: i32 = 29;
+
+/// # Safety
+/// Each address among the fields must lead to as much memory as this command reads or writes there.
+pub(crate) unsafe fn bpf(command: i32, fields: &mut [u64]) -> io::Result<i32> {
+    // SAFETY: the kernel keeps within the fields' size, and the caller answers for the rest.
+    let result = unsafe { libc::syscall(libc::SYS_bpf, command, fields.as_mut_ptr(), size_of_val(fields)) };
+    Ok(Errno::result(result)? as i32)
+}
+
+/// # Safety
+/// As [`bpf`], and the command must give a new descriptor.
+pub(crate) unsafe fn create(command: i32, fields: &mut [u64]) -> io::Result<OwnedFd> {
+    // SAFETY: the caller answers for both.
+    unsafe { Ok(OwnedFd::from_raw_fd(bpf(command, fields)?)) }
+}
+
+pub(crate) fn number(file: &impl AsFd) -> u32 {
+    file.as_fd().as_raw_fd() as u32
+}
+
+/// Two fields of 32 bits, as they lie in memory.
+pub(crate) fn join(first: u32, second: u32) -> u64 {
+    let [first, second] = [first, second].map(u64::from);
+    if cfg!(target_endian = "little") { first | second << 32 } else { first << 32 | second }
+}
+
+/// Runs a program on all that arrives by a device, after any that are there, until the link is closed.
+pub fn attach_at_ingress(program: BorrowedFd<'_>, device: u32) -> io::Result<OwnedFd> {
+    let tcx_ingress = 46;
+    // SAFETY: the command gives a descriptor, and there are no addresses.
+    unsafe { create(LINK_CREATE, &mut [join(number(&program), device), join(tcx_ingress, 0)]) }
+}
+
+/// Puts another program in the place of a link's.
+pub fn replace_program(link: &OwnedFd, program: BorrowedFd<'_>) -> io::Result<()> {
+    // SAFETY: there are no addresses.
+    unsafe { bpf(LINK_UPDATE, &mut [join(number(link), number(&program))]) }.map(drop)
+}
+
+/// The device of a link, unless that has gone or an administrator has detached the link.
+pub fn device_of(link: &OwnedFd) -> Option<u32> {
+    let mut info = [0_u32; 5];
+    let mut fields = [join(number(link), size_of_val(&info) as u32), info.as_mut_ptr() as u64];
+    // SAFETY: the kernel writes no more than the size that it is given.
+    unsafe { bpf(GET_INFO, &mut fields) }.ok()?;
+    let [.., device] = info;
+    (device != 0).then_some(device)
+}
+
+/// Maps the array that holds the relay's state, for the rest of the process's life.
+pub fn share_state(map: BorrowedFd<'_>) -> io::Result<&'static State> {
+    const SIZE: NonZero<usize> = NonZero::new(size_of::<State>()).unwrap();
+    let access = ProtFlags::PROT_READ | ProtFlags::PROT_WRITE;
+    // SAFETY: the mapping is new, aligned and never removed, and the kernel refuses one that is larger than the map.
+    // A `State` consists of atomic numbers, so any bytes are valid and the kernel may change them at any time.
+    unsafe { Ok(mmap(None, SIZE, access, MapFlags::MAP_SHARED, map, 0)?.cast().as_ref()) }
+}

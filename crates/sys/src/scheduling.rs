@@ -1,0 +1,18 @@
+//! The calling thread's scheduling policy.
+
+use std::io;
+
+use nix::errno::Errno;
+
+pub fn is_ordinary() -> bool {
+    // SAFETY: it takes a plain integer.
+    unsafe { libc::sched_getscheduler(0) == libc::SCHED_OTHER }
+}
+
+/// Gives the thread the lowest real-time priority, or makes it an ordinary one again with the nice value that it had.
+pub fn set_real_time(is_on: bool) -> io::Result<()> {
+    let (policy, sched_priority) = if is_on { (libc::SCHED_FIFO, 1) } else { (libc::SCHED_OTHER, 0) };
+    // SAFETY: the call only reads the parameter.
+    Errno::result(unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority }) })?;
+    Ok(())
+}
