@@ -115,7 +115,8 @@ impl Mesh {
                 visited = vec![node];
             } else {
                 let (mut arrived, size) = (journey[journey.len() - 1].1.clone(), sent.len());
-                let (grown, came) = (size - arrived.len(), DataPacket::parse(&mut arrived).unwrap());
+                let (grown, came) =
+                    (size.saturating_sub(arrived.len()), DataPacket::parse(&mut arrived).unwrap());
                 assert_eq!(
                     (fate, &came.inner),
                     (Fate::Relayed, &DataPacket::parse(&mut sent).unwrap().inner)
