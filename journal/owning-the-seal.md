@@ -22,7 +22,7 @@ The seal was an ordinary nftables table, and Debian's stock `nftables.conf` begi
 
 - **The name ends in a space.** A saved ruleset names the table, and the kernel refuses the whole file if that is another process's. The text loses the space, so `nft` makes a second table with `flags owner`, which goes as it exits. The name also differs from the last release's. Otherwise a ruleset that was saved while both stood would name one table twice, once owned and once not, and would fail to load at the next boot.
 - **JSON** keeps the space. `nft` 1.0.6 also frees a table's single flag before it prints it: we saw `"flags": "x"` and `"flags": "mine"`, the names of nearby tables. Saving only one's own tables works. A table of our very name that nobody owns, as such a file makes at a boot, is taken over.
-- **Who may borrow the socket.** The first idea was the keeper's check of the user id. That fails in ordinary use: root tries `neap run` by hand, and the service, which runs as `neap`, then meets root's holder. The second was to have the caller send a netfilter socket as proof of its capability, but a user namespace gives anyone such a socket. Now the door's name and a password are in the table's user data. Reading that takes `CAP_NET_ADMIN` in the right namespace, and `nft` does not print it. The door is bound before the table is made and travels with its socket, so nobody can take the name first.
+- **Who may borrow the socket.** The first idea was the keeper's check of the user id. That fails in ordinary use: root tries `neap run` by hand, and the service, which runs as `neap`, then meets root's holder. The second was to have the caller send a netfilter socket as proof of its capability, but a user namespace gives anyone such a socket. Now the door's name and a password are in the table's user data. Reading that takes `CAP_NET_ADMIN` in the right namespace, and `nft` does not print it. The door is bound before the table is made and travels with its socket, so nobody can take the name first. A socket filter checks the password, since the holder itself could be stalled by a stranger's file that is slow to close.
 - **Two writers share one socket,** the daemon and `neap guard`, so a notice no longer says who wrote. The kernel's count of transactions does.
 - **`neap guard` still returns.** Units and scripts wait for it. The resident part is `neap guard --hold`, which reads no configuration, so no error there can end the seal.
 - **A holder pins its network namespace,** as any process does. `ip netns delete` leaves it running, so run `neap lift` there first.

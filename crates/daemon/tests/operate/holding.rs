@@ -73,14 +73,19 @@ fn the_holder_lends_nothing_without_the_password_and_keeps_no_strangers_file() {
     let name = listing.split_whitespace().find_map(|it| it.strip_prefix('@')).unwrap();
     let caller = world.within(1, || UnixDatagram::unbound().unwrap());
     caller.connect_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap();
+    let holder = world.holders(1)[0];
+    // Nothing even reaches it, so its queue never fills.
+    kill(holder, Signal::SIGSTOP).unwrap();
+    caller.set_nonblocking(true).unwrap();
     for guess in [&[][..], &[0], &[0; 16], &[0; 4000]] {
-        caller.send(guess).unwrap();
+        (0..1000).for_each(|_| _ = caller.send(guess).unwrap());
         let (ours, theirs) = UnixStream::pair().unwrap();
         descriptors::send_with(caller.as_fd(), guess, theirs.as_fd()).unwrap();
         drop(theirs);
-        // This returns only once the holder has closed the file.
+        // This returns only once the file is closed.
         assert_eq!(descriptors::receive(ours.as_fd()).unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
     }
+    kill(holder, Signal::SIGCONT).unwrap();
     world.crash_and_start(1);
     assert_eq!(world.status(1).unwrap().unsealed, None);
 }

@@ -23,6 +23,7 @@ use netlink_packet_netfilter::nftables::{
 use netlink_sys::Socket;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{NetlinkAddr, getsockname, setsockopt, sockopt};
+use socket2::{SockFilter, SockRef};
 
 use super::channel::{self, encode};
 use super::table::{self, NAME};
@@ -57,6 +58,25 @@ impl Secret {
 
     fn address(self) -> io::Result<SocketAddr> {
         SocketAddr::from_abstract_name(format!("neap/guard/{:016x}", self.door))
+    }
+
+    /// Makes the door. The kernel drops what comes without the password, so that no stranger can fill its queue, or stall
+    /// the holder with a file that is slow to close.
+    fn bind(self) -> io::Result<UnixDatagram> {
+        let step = |code: u32, skip, value| SockFilter::new(code as u16, skip, 0, value);
+        let check = |(word, offset): (&[u8; 4], u32)| {
+            let load = step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, offset);
+            let if_equal = step(libc::BPF_JMP | libc::BPF_JEQ, 1, u32::from_be_bytes(*word));
+            [load, if_equal, step(libc::BPF_RET, 0, 0)]
+        };
+        let checks = self.password.as_chunks().0.iter().zip((0..).step_by(4)).flat_map(check);
+        let door = UnixDatagram::bind_addr(&self.address()?)?;
+        SockRef::from(&door).attach_filter(&Vec::from_iter(checks.chain([step(
+            libc::BPF_RET,
+            0,
+            u32::MAX,
+        )])))?;
+        Ok(door)
     }
 
     /// Gives the table's socket, the door, and a pipe that ends with the holder.
@@ -132,8 +152,7 @@ impl Deed {
         // Only the first user namespace may exceed the host's limit on buffers.
         setsockopt(&socket, sockopt::SndBufForce, &SEND_BUFFER)
             .or_else(|_| setsockopt(&socket, sockopt::SndBuf, &SEND_BUFFER))?;
-        let (socket, door) =
-            (socket.as_fd().try_clone_to_owned()?, UnixDatagram::bind_addr(&secret.address()?)?);
+        let (socket, door) = (socket.as_fd().try_clone_to_owned()?, secret.bind()?);
         let deed = Self { socket, door, secret, is_new: true.into() };
         channel::commit(deed.socket(), deed.renewal()).map_err(|error| {
             let is_old = error.raw_os_error() == Some(libc::EINVAL);

@@ -15,8 +15,9 @@ use super::channel::{self, Frame, attribute, encode, encode_for};
 use super::deed::Deed;
 use super::table::{self, Counts, NAME, Names, Table};
 
-/// The table of releases up to 0.4.1, which nobody owned. It is deleted whenever it shows, as a saved firewall may have it.
-const FORMER: &str = "neap_daemon";
+/// The stale copies that a saved firewall can bring, which are deleted whenever they show: the table of release 0.4.1, and
+/// ours if the `nft` that saved it did not know of owners.
+const STALE: [&str; 2] = ["neap_daemon", NAME.trim_ascii_end()];
 
 pub struct Firewall {
     deed: &'static Deed,
@@ -66,8 +67,8 @@ impl Firewall {
         let afresh = || [self.deed.renewal(), table.replacement(&Names::default(), &[], &counts)].concat();
         let commit = |requests| channel::commit(self.deed.socket(), requests);
         let mut transactions = commit(requests).or_else(|_| commit(afresh()))?;
-        if channel::ask(self.requests.as_fd(), &encode(table::question(FORMER), 0), |_| {}).is_ok() {
-            transactions += commit(vec![table::deletion(FORMER)]).unwrap_or(0);
+        for stale in STALE.into_iter().filter(|it| self.ask(encode(table::question(it), 0), |_| {}).is_ok()) {
+            transactions += commit(vec![table::deletion(stale)]).unwrap_or(0);
         }
         // The notices do not say which process has used the shared socket, but the kernel counts all transactions.
         self.read_notices();
@@ -76,11 +77,11 @@ impl Firewall {
         Ok(())
     }
 
-    /// Says whether any of them may have been about our table, or about the former one.
+    /// Says whether any of them may have been about our table, or about a stale copy.
     fn read_notices(&mut self) -> bool {
         let (mut is_ours, mut is_nat) = (false, false);
         let outcome = channel::read(self.notices.as_fd(), |it| {
-            is_ours |= it.is_about(NAME) || it.is_about(FORMER);
+            is_ours |= it.is_about(NAME) || STALE.iter().any(|stale| it.is_about(stale));
             // The notice of a deleted chain does not give its type.
             is_nat |= it.is_nat_chain() || it.is(libc::NFT_MSG_DELCHAIN);
         });
@@ -143,7 +144,7 @@ fn sets_of(table: &str) -> io::Result<Vec<String>> {
 
 /// The names of the sets that an earlier run has left in the kernel's table.
 pub fn inherited_sets() -> Vec<String> {
-    [NAME, FORMER].into_iter().flat_map(sets_of).flatten().collect()
+    STALE.into_iter().chain([NAME]).flat_map(sets_of).flatten().collect()
 }
 
 impl AsFd for Firewall {

@@ -124,13 +124,15 @@ fn no_other_program_can_change_the_table() {
     for verb in ["flush", "delete"] {
         assert!(sh(&format!("! nft -j '{}' 2>&1", by_name(verb))).contains("not permitted"));
     }
+    firewall.listen();
+    firewall.write(&table).unwrap();
     sh("nft add table inet theirs");
     firewall.listen();
     assert!(firewall.is_current());
 }
 
 #[test]
-fn what_shares_the_deed_is_noticed_and_undone_and_the_last_releases_table_is_deleted() {
+fn what_shares_the_deed_is_noticed_and_undone_and_stale_copies_are_deleted() {
     if !is_isolated() {
         return;
     }
@@ -138,7 +140,8 @@ fn what_shares_the_deed_is_noticed_and_undone_and_the_last_releases_table_is_del
     firewall.write(&table).unwrap();
     let wanted = listing();
     let on_another_hook = Table { chains: vec![Chain::base("out", Hook::Input, 7, [])], sets: Vec::new() };
-    let changes: [&dyn Fn(); 3] = [
+    let changes: [&dyn Fn(); 4] = [
+        &|| drop(sh("nft add table inet neap_daemon_owned")),
         &|| Firewall::open().unwrap().write(&refusing([net("172.16.0.0/12")])).unwrap(),
         &|| Firewall::open().unwrap().write(&on_another_hook).unwrap(),
         &|| drop(sh("nft add table inet neap_daemon")),
