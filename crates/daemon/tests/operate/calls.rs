@@ -66,11 +66,13 @@ fn check(table: &str, rules: &str) {
     world.run(1, &format!("{rules} && {reload}"));
     let uplink = world.within(1, || nix::net::if_::if_nametoindex("to2").unwrap());
     let flush = format!("{FLUSH_RULES}; {FLUSH_ROUTES}");
+    // In its search for an IPv6 gateway, the kernel does not follow a `throw` route out of the operator's table.
+    let flap = FLAP.replace("table $it", "dev to2 onlink table $it");
     let changes = [
         "true",
         "{ echo flush ruleset; nft list ruleset; } | nft -f -",
         &reload,
-        &format!("{FLAP}; for it in main 9; do ip route add default via 30.0.1.2 table $it; done"),
+        &format!("{flap}; for it in main 9; do ip route add default via 30.0.1.2 table $it; done"),
         &format!("{reload}; {flush}"),
     ];
     world.neap(1, "reload");
@@ -95,7 +97,8 @@ fn check(table: &str, rules: &str) {
         assert!(!world.counted(2).contains(&0), "the provider would not have seen a leak");
         check_servers(&world, OUTSIDE, first_port);
         world.run(2, "sysctl -qw net.ipv4.conf.all.arp_ignore=0");
-        for call in ["30.0.1.9:8080,bind=20.0.0.2", "[2b00:1::9]:8080,bind=[2a00::1]"] {
+        // The last packets of these connections come late, so the callers have other addresses than those that are counted.
+        for call in ["30.0.1.9:8080,bind=20.0.0.2", "[2b00:1::9]:8080,bind=[2b00:3::2]"] {
             world.run(2, &format!("socat -u /dev/null TCP:{call},connect-timeout=20"));
         }
         if !world.has_exited(1) {
@@ -113,4 +116,9 @@ fn no_call_leaks_and_every_caller_is_answered_after_any_flush() {
 #[test]
 fn so_it_is_beside_a_rule_for_the_uplinks_address() {
     check("", SOURCE_RULES);
+}
+
+#[test]
+fn so_it_is_with_a_table_of_the_operators() {
+    check("table = 78", SOURCE_RULES);
 }
