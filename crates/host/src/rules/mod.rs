@@ -159,8 +159,11 @@ impl Rules {
         for ((family, state), found) in FAMILIES.into_iter().zip(&mut self.families).zip(&found) {
             state.follow(family, config.table, found);
         }
-        // The last run's stays until the seal has been worked out.
+        // The last run's stay until the seal has been worked out.
         if !std::mem::replace(&mut self.has_read, true) {
+            let barriers =
+                found.iter().flatten().filter(|it| it.is(&Rule { to: it.rule.to, ..Rule::refuse() }));
+            self.intent.barriers = barriers.filter_map(|it| it.rule.to).collect();
             self.intent.notes_refusals = found[0].iter().any(|it| it.is(&Rule::to_guards()));
         }
         self.priorities = found.each_ref().map(|it| Some(Early::find(config, it)?.operators_priority()));
