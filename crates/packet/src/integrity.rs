@@ -1,6 +1,6 @@
-//! Checks an IP packet's own checksums, and makes the empty likeness of a packet that tests a path.
+//! Checks an IP packet's own checksums, and makes the likeness of a packet that tests a path.
 
-use crate::ip::{IpPacket, TCP, UDP, V4_HEADER, V6_HEADER, checksum};
+use crate::ip::{IpPacket, TCP, UDP, V4_HEADER, V6_HEADER, checksum, mix};
 
 /// The length of UDP's header, and as much as is kept of any header but TCP's.
 const SHORT_HEADER: usize = 8;
@@ -31,14 +31,16 @@ impl IpPacket<'_> {
             || self.checksum_offset().is_some() && self.transport_checksum() != [0, 0]
     }
 
-    /// Overwrites all that follows the transport header with zeros, and mends the checksum.
-    pub(crate) fn blank_payload(&mut self) {
+    /// Overwrites all that follows the transport header with noise made from `seed`, and mends the checksum.
+    /// Any fixed filler would pass unharmed through a fault that writes that very value.
+    pub(crate) fn replace_payload(&mut self, seed: u64) {
         let (transport, offset) = (self.transport(), self.checksum_offset());
         let header = match (transport.protocol, transport.bytes.get(12)) {
             (TCP, Some(words)) => TCP_HEADER.max(usize::from(words >> 4) * 4),
             _ => SHORT_HEADER,
         };
-        self.transport_mut().iter_mut().skip(header).for_each(|byte| *byte = 0);
+        let noise = (0..).flat_map(|word| mix(mix(seed, 0), word).to_le_bytes());
+        self.transport_mut().iter_mut().skip(header).zip(noise).for_each(|(byte, noise)| *byte = noise);
         if let Some(offset) = offset {
             self.transport_mut()[offset..offset + 2].fill(0);
             // To UDP, zero means that there is no checksum.

@@ -114,7 +114,7 @@ impl Switch {
             && let Ok(mut blank) = IpPacket::parse(&mut bytes)
         {
             self.recorder.count_detour(true);
-            blank.blank_payload();
+            blank.replace_payload(now.0);
             output.send(hop.link, &hop.start(view.table, header, model.tenancy, blank.bytes()));
         }
     }
