@@ -53,7 +53,7 @@ pub use types::sabotage::Sabotage;
 pub use types::services::{FlowKind, Service, Services};
 pub use types::stream_meter::StreamMeter;
 pub use types::streams::{CopyCount, FlowSent, StreamCount, StreamId};
-pub use types::table::{Detours, PathTest, Port, Protection, Table, Verdict};
+pub use types::table::{Births, Detours, PathTest, Port, Protection, Table, Verdict};
 pub use types::units::{
     ByPriority, EpochTag, FlowId, LinkId, Metric, NodeId, PathId, PathLabel, Priority, Rate, Span, Time,
 };

@@ -193,7 +193,7 @@ impl Node<'_> {
     /// Our flows to `dest`, the heaviest first, each with the path that its next packet will take.
     pub fn flows(&mut self, dest: NodeId) -> Vec<Flow> {
         let (all, detours) = (self.all_flows(), self.vector.table.detours(dest));
-        let path = |flow: &Flow| detours.map_or(PathId::VECTOR, |it| it.path_of(flow.id, Some(flow.path)).0);
+        let path = |flow: &Flow| detours.map_or(PathId::VECTOR, |it| it.path_of(flow.id, flow.path).0);
         let own =
             all[all.partition_point(|flow| flow.dest < dest)..].iter().take_while(|flow| flow.dest == dest);
         own.map(|flow| Flow { path: path(flow), ..*flow }).collect()

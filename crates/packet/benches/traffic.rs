@@ -45,8 +45,14 @@ fn classes() -> Vec<Class> {
 }
 
 fn main() {
-    let detours =
-        Detours { paths: vec![(PathId(1), vec![LinkId(1)])], newborn: PathId(1), ..Detours::default() };
+    let detours = Detours {
+        paths: vec![(PathId(1), vec![LinkId(1)])],
+        births: neap_core::ByPriority::from_fn(|_| neap_core::Births {
+            paths: vec![(PathId(1), None)],
+            expected: 0,
+        }),
+        ..Detours::default()
+    };
     println!(
         "{:>8} {:>8} {:>10} {:>13} {:>13} {:>9}",
         "flows", "threads", "ns/packet", "with detours", "with classes", "sweep ms"

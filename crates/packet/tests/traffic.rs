@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use common::{udp4, udp6};
 use neap_core::{
-    BlockId, BlockQuery, Detours, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Span, Time, Uncounted,
+    Births, BlockId, BlockQuery, ByPriority, Detours, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate,
+    Span, Time, Uncounted,
 };
 use neap_packet::{Dissection, FORGET_AFTER, Fate, Header, IpPacket, Recorder, Stamp, Tenancy, Traffic};
 use proptest::collection::vec;
@@ -30,7 +31,17 @@ fn id(flow: u32) -> FlowId {
 /// Detours 1 and 2, with new flows on `newborn`.
 fn detours(newborn: u16) -> Option<Detours> {
     let paths = (1..=2).map(|id| (PathId(id), vec![LinkId(id)])).collect();
-    Some(Detours { paths, newborn: PathId(newborn), ..Detours::default() })
+    Some(Detours { paths, births: births(&[(PathId(newborn), None)], 0), ..Detours::default() })
+}
+
+fn births(paths: &[(PathId, Option<u64>)], expected: u64) -> ByPriority<Births> {
+    ByPriority::from_fn(|_| Births { paths: paths.to_vec(), expected })
+}
+
+/// New flows start on the vector while that is within the quota, and else on a detour.
+fn with_quota(quota: u64, expected: u64) -> Option<Detours> {
+    let births = births(&[(VECTOR, Some(quota)), (PathId(1), None)], expected);
+    detours(0).map(|it| Detours { births, metered: vec![VECTOR], ..it })
 }
 
 struct Ingress {
@@ -390,7 +401,9 @@ proptest! {
                     });
                 }
                 Step::Send(flow) => {
-                    let by_table = |last| ingress.detours.as_ref().map_or(VECTOR, |it| it.path_of(id(flow), last).0);
+                    let by_table = |last: Option<PathId>| ingress.detours.as_ref().map_or(VECTOR, |it| {
+                        it.path_of(id(flow), last.unwrap_or(it.newborn(Priority::Normal))).0
+                    });
                     let silence = model.get(&flow).map_or(Span::secs(99), |last| ingress.now - last.0);
                     let mut allowed = Vec::new();
                     if silence < FORGET_AFTER + Traffic::SWEEP_EVERY {
@@ -433,8 +446,7 @@ proptest! {
 fn short_calls_fill_a_path_to_its_quota_and_each_keeps_to_one_path() {
     const LANES: u32 = 20;
     for packets_each in [1, 5, 30, 150] {
-        let quotas = vec![(VECTOR, 400_000.try_into().ok()), (PathId(1), None)];
-        let mut ingress = Ingress::new(1 << 16, detours(0).map(|it| Detours { quotas, ..it }));
+        let mut ingress = Ingress::new(1 << 16, with_quota(400_000, 0));
         let (mut paths, mut direct) = (BTreeMap::new(), [0; 40]);
         // That is 700 kB a second.
         for nth in 0..20_000 {
@@ -467,8 +479,7 @@ fn flows_that_have_ended_are_summed_by_path_until_they_are_forgotten() {
 fn calls_that_start_together_stop_at_the_quota() {
     for apart_ms in [0, 2, 10, 35] {
         // The quota is for ten of the twenty calls, which each send 1,400 bytes every 40 ms.
-        let (quotas, expected) = (vec![(VECTOR, 350_000.try_into().ok()), (PathId(1), None)], 35_000);
-        let mut ingress = Ingress::new(1 << 16, detours(0).map(|it| Detours { quotas, expected, ..it }));
+        let mut ingress = Ingress::new(1 << 16, with_quota(350_000, 35_000));
         let mut direct = BTreeMap::new();
         for ms in 0..1000 {
             ingress.wait(MS);
@@ -483,10 +494,8 @@ fn calls_that_start_together_stop_at_the_quota() {
 
 #[test]
 fn a_path_that_returns_to_the_list_of_quotas_is_as_full_as_it_was() {
-    let quota = 50_000.try_into().unwrap();
-    let mut ingress =
-        Ingress::new(1 << 16, detours(0).map(|it| Detours { metered: vec![(VECTOR, quota)], ..it }));
+    let mut ingress = Ingress::new(1 << 16, detours(0).map(|it| Detours { metered: vec![VECTOR], ..it }));
     ingress.stream(1, 1000, MS * 10, 100);
-    ingress.detours.as_mut().unwrap().quotas = vec![(VECTOR, Some(quota)), (PathId(1), None)];
+    ingress.detours = with_quota(50_000, 0);
     assert_eq!(ingress.send(2, 1000), PathId(1));
 }

@@ -162,6 +162,10 @@ impl Meter for Meters<'_> {
         unqueued_copy_bytes.load(Relaxed) + backlog.released_copy_bytes()
     }
 
+    fn has_high_class(&self) -> bool {
+        self.traffic.classes.has_high()
+    }
+
     fn protects(&self) -> bool {
         self.traffic.classes.protects()
     }

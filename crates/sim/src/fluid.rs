@@ -347,7 +347,7 @@ impl<'a> Fluid<'a> {
         }
     }
 
-    /// The first path of a new flow's route that is within its quota, if the route has quotas.
+    /// The path on which a new flow starts, if its route has detours.
     fn path_with_room(&self, index: FlowIx, scenario: &Scenario, table: &Table) -> Option<PathId> {
         let Flow { source, dest, .. } = self.flows[index];
         let load = |path| -> f64 {
@@ -358,14 +358,7 @@ impl<'a> Fluid<'a> {
             on_path.map(|(flow, spec)| if flow.tcp { flow.sent.bps } else { spec.rate_bps } * flow.inflation / 8.0).sum()
         };
         let detours = table.detours(node_id(dest as NodeIx))?;
-        let (kind, refuge) = detours.refuge(self.flows[index].kinds()).unzip();
-        let mut open = detours
-            .quotas
-            .iter()
-            .filter(|it| kind.is_none_or(|kind| detours.refuges.contains(&(kind, it.0))));
-        open.find(|(path, quota)| quota.is_none_or(|it| load(*path) < it.get() as f64))
-            .map(|it| it.0)
-            .or(refuge)
+        Some(detours.place(self.flows[index].priority, self.flows[index].kinds(), load))
     }
 
     /// Follows the tables from the flow's source. Returns whether its path changed.

@@ -62,18 +62,24 @@ pub struct Gauges {
     pub copies: BTreeMap<(NodeId, NodeId), CopyTally>,
     /// For each node, whether it has a protected class.
     pub protects: Vec<bool>,
+    /// And whether it has one of high priority.
+    pub has_high_class: Vec<bool>,
 }
 
 impl Meters {
     pub fn new(scenario: &Scenario) -> Self {
         let (flows, senders) = (GaugeTable::new(scenario.nodes.len()), GaugeTable::new(scenario.dirs()));
-        let mut protects = vec![false; scenario.nodes.len()];
-        scenario.flows.iter().for_each(|flow| protects[flow.from] |= flow.protect);
+        let [mut protects, mut has_high_class] = [(); 2].map(|()| vec![false; scenario.nodes.len()]);
+        for flow in &scenario.flows {
+            protects[flow.from] |= flow.protect;
+            has_high_class[flow.from] |= flow.priority == neap_scenario::Priority::High;
+        }
         Self(RwLock::new(Gauges {
             flows,
             senders,
             copies: BTreeMap::new(),
             protects,
+            has_high_class,
             streams: Streams::default(),
         }))
     }

@@ -32,6 +32,10 @@ impl Meter for Readings<'_> {
         self.links[link.index()].counts.repair.bits_at(self.now) as u64 / 8
     }
 
+    fn has_high_class(&self) -> bool {
+        self.meters.read().has_high_class[self.node]
+    }
+
     fn protects(&self) -> bool {
         self.meters.read().protects[self.node]
     }

@@ -124,6 +124,16 @@ impl Fault {
         }
     }
 
+    /// The relays that have suspects on both sides. No test has passed through one, so the node itself may be at fault,
+    /// whichever of its tunnels a packet takes.
+    pub(super) fn suspect_relays(&self) -> impl Iterator<Item = NodeId> {
+        let relays = self
+            .steps
+            .array_windows()
+            .filter(|both| both.iter().all(|it| self.suspects.contains(&it.tunnel)));
+        relays.map(|[inward, _]| inward.to)
+    }
+
     pub(super) fn lies_on(&self, path: &[Step]) -> bool {
         self.suspects.iter().all(|&tunnel| crosses(path, tunnel))
     }
@@ -225,6 +235,11 @@ impl Faults {
     /// The tunnels that the flow must not be moved onto.
     pub fn barred(&self, flow: &Flow) -> impl Iterator<Item = Tunnel> {
         self.known.iter().filter(|fault| fault.hits(flow)).flat_map(|fault| fault.suspects.iter().copied())
+    }
+
+    /// Whether the flow must not be moved onto any tunnel of this relay.
+    pub fn bars_relay(&self, flow: &Flow, relay: NodeId) -> bool {
+        self.known.iter().any(|fault| fault.hits(flow) && fault.suspect_relays().any(|it| it == relay))
     }
 
     /// Whether the path may be dark for any new flow.

@@ -73,6 +73,8 @@ pub(super) struct Relief {
     pub rate: Rate,
     /// No flow is moved for this tunnel's sake at a greater harm than this.
     pub most_harm: f64,
+    /// Nor is one of a higher priority than this, though the lower ones may have ended or be unable to move.
+    pub highest: Priority,
 }
 
 pub(super) struct Planner<'a> {
@@ -187,7 +189,8 @@ impl<'a> Planner<'a> {
     fn passes(&self, flow: &Flow, tunnel: Tunnel) -> bool {
         let fits = self.reports.get(tunnel).map_or(self.graph.holes.get(&tunnel).copied(), |hop| hop.fits);
         let is_open = || !self.avoids_holes || crosses(&self.paths[&flow.path], tunnel);
-        let is_barred = self.barred(flow).any(|it| it == tunnel);
+        let is_barred = self.barred(flow).any(|it| it == tunnel)
+            || self.faults.is_some_and(|it| it.bars_relay(flow, tunnel.owner));
         fits.is_none_or(|fits| flow.largest <= fits && !flow.elastic && is_open())
             && (!is_barred || crosses(&self.paths[&flow.path], tunnel))
     }
@@ -265,7 +268,7 @@ impl<'a> Planner<'a> {
         self.place_each(|this, flow| {
             let from = &this.paths[&flow.path];
             let wants_rid = |tunnel: &Tunnel| {
-                wanted.get(tunnel).is_some_and(|it| it.rate > 0.0)
+                wanted.get(tunnel).is_some_and(|it| it.rate > 0.0 && flow.priority <= it.highest)
                     && this.reports.get(*tunnel).is_none_or(|hop| !is_bulk(&flow, hop))
             };
             let full: Vec<_> = from.iter().map(|step| step.tunnel).filter(wants_rid).collect();

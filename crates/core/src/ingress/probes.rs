@@ -119,8 +119,19 @@ impl Probes {
         let (ingress, back, hops) = (node.me(), Vec::new(), Vec::new());
         let wants_room = matches!(purpose, Purpose::Query(_) | Purpose::Reserve(_));
         let packet_size = wants_room.then(|| packet_size(&node.flows(dest))).flatten();
-        let probe =
-            Probe { ingress, dest, ticket, purpose, packet_size, homeward: false, ahead: links, back, hops };
+        let has_high = !matches!(purpose, Purpose::Reserve(_)) && node.meter.has_high_class();
+        let probe = Probe {
+            ingress,
+            dest,
+            ticket,
+            purpose,
+            packet_size,
+            has_high,
+            homeward: false,
+            ahead: links,
+            back,
+            hops,
+        };
         node.scratch.inbox.push_back((None, Message::Probe(probe.into())));
     }
 

@@ -36,6 +36,8 @@ pub(super) struct Precedence {
     pub spared: ByPriority<Rate>,
     /// High priority is within the share that goes first. It then leaves only to end an overflow.
     pub high_stays: bool,
+    /// No overflow touches it either, so it never leaves.
+    pub high_is_sheltered: bool,
 }
 
 /// The lots of the offers that `admit` accepts, each with the index of its offer.
@@ -86,7 +88,9 @@ pub(super) fn shed(
         let priority = lots[0].1.priority;
         let spared = precedence.spared[priority];
         if excess <= spared
-            || priority == Priority::High && precedence.high_stays && !staying.is_overflowing()
+            || priority == Priority::High
+                && precedence.high_stays
+                && (precedence.high_is_sheltered || !staying.is_overflowing())
         {
             break;
         }
@@ -161,9 +165,10 @@ mod tests {
     }
 
     #[test]
-    fn high_priority_within_its_share_leaves_only_an_overflow() {
+    fn high_priority_within_its_share_leaves_only_an_overflow_that_it_is_not_sheltered_from() {
         let stays = Precedence { high_stays: true, ..Precedence::default() };
         assert_eq!([by_priority(112.0, stays), by_priority(120.0, stays)], [[10.0, 10.0, 0.0], [10.0; 3]]);
+        assert_eq!(by_priority(120.0, Precedence { high_is_sheltered: true, ..stays }), [10.0, 10.0, 0.0]);
     }
 
     fn rates(outcome: &Outcome) -> Vec<Rate> {

@@ -18,11 +18,14 @@
 //! | `admission/auction.rs` | the owner releases the excess, lowest priority and least harm first. `growth.rs` finds whether routes on hold may go |
 //! | `ingress/negotiation/claims.rs`, `admission/relay.rs` | the ingress claims room, and the owners along each detour grant it |
 //! | `ingress/route/` | the ingress moves the flows, and starts its hold |
+//!
+//! `priorities.rs` tells ingresses how much of a tunnel's load their new flows of a higher priority may disregard.
 
 mod account;
 mod auction;
 mod growth;
 mod ledger;
+mod priorities;
 mod queues;
 mod relay;
 mod repair;
@@ -157,13 +160,10 @@ impl Owner {
             return;
         }
         let (mut links, mut senders) = (Vec::new(), Vec::new());
-        for link in node.link_ids() {
-            if queues(node, link).iter().any(|&(passed, ..)| passed == queue) {
-                let hop = self.describe(node, link);
-                links.push(link);
-                senders
-                    .extend(node.senders(link).iter().filter(|it| !it.repair).map(|&sender| (sender, hop)));
-            }
+        for (link, own) in priorities::senders(node, queue) {
+            let hop = self.describe(node, link);
+            links.push(link);
+            senders.extend(own.into_iter().map(|sender| (sender, hop)));
         }
         let shedding = self.rounds.entry(queue).or_default();
         shedding.crowd.count(node.now, &self.past, &links, senders.iter().map(|it| it.0));
@@ -174,7 +174,7 @@ impl Owner {
         for (queue, round) in &mut self.rounds {
             if let Some(account) = self.accounts.get_mut(queue).filter(|_| round.deadline() <= node.now) {
                 let state = account.describe_staying(Hop::dead(node.me(), LinkId(0)));
-                round.hold_auction(node, account, &state);
+                round.hold_auction(node, (*queue, account), &state);
             }
         }
     }

@@ -66,7 +66,7 @@ impl Owner {
         if let (Some(Some(link)), Some(size)) = (node.links.get_mut(link.index()), probe.packet_size) {
             link.capacity.expect(node.now, wanted, size.get().into());
         }
-        let mut hop = self.describe(node, link);
+        let mut hop = self.describe_to(node, link, &probe);
         if by_vector {
             hop.window = hop.window.max(node.vector.spill_window(node.now, probe.dest));
         }
@@ -108,9 +108,9 @@ impl Owner {
                 self.accounts.entry(queue).and_modify(|account| account.amend_grant(key, granted));
             }
             *hop = as_told(node, probe.purpose, self.describe(node, hop.link));
-        } else if let Some(hop) = probe.hops.get_mut(at).filter(|hop| hop.is_unreported()) {
-            let report = brief(self.describe(node, hop.link));
-            *hop = Hop { window: report.window.max(hop.window), ..report };
+        } else if let Some(&hop) = probe.hops.get(at).filter(|hop| hop.is_unreported()) {
+            let report = brief(self.describe_to(node, hop.link, &probe));
+            probe.hops[at] = Hop { window: report.window.max(hop.window), ..report };
         }
         node.send_home(probe);
     }

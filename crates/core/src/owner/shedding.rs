@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use super::account::Account;
 use super::auction::{self, Precedence};
 use super::growth::{Crowd, Route};
+use super::priorities;
+use super::queues::Queue;
 use crate::link::BULK_SHARE;
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Release};
@@ -50,8 +52,8 @@ const LONGEST_BACKOFF: Span = Span::secs(2);
 /// last for ever.
 const LONGEST_BULK_BACKOFF: Span = Span::secs(12);
 /// For this long after a queue has become full, a priority is not shed in place of a lower one that is far away or
-/// cannot move yet. Any loss meanwhile falls on the lower one.
-const PATIENCE: Span = Span::secs(1);
+/// cannot move yet. Any loss meanwhile falls on the lower one. Half of a settling window is then left for the move.
+const PATIENCE: Span = Span::secs(5);
 
 #[derive(Clone, Debug)]
 struct Round {
@@ -74,7 +76,13 @@ impl Round {
     /// A priority leaves the excess to the lower ones as far as they might clear it. That means all their load while the
     /// queue `is_patient`, and later only that of senders which may still answer in this round. Nor does it leave for
     /// bulk that is in the way of low priority alone.
-    fn precedence(&self, account: &Account, hop: &Hop, is_patient: bool, last: bool) -> Precedence {
+    fn precedence(
+        &self,
+        (queue, account): (Queue, &Account),
+        hop: &Hop,
+        is_patient: bool,
+        last: bool,
+    ) -> Precedence {
         let [low, normal] = [Priority::Low, Priority::Normal].map(|priority| {
             let lots = self.offers.values().filter(|it| !it.bulk).flat_map(|it| &it.lots);
             let offered: Rate = lots.filter(|lot| lot.priority == priority).map(|lot| lot.rate).sum();
@@ -85,6 +93,7 @@ impl Round {
         Precedence {
             spared: ByPriority { low: 0.0, normal: below_normal, high: below_normal + normal },
             high_stays: self.loads.high <= HIGH_SHARE * hop.capacity,
+            high_is_sheltered: priorities::shelters_high(queue, hop, &self.loads),
         }
     }
 }
@@ -153,9 +162,7 @@ impl Shedding {
         let mut wanted = if is_stuck { Rate::INFINITY } else { CHOICE * excess };
         // A sender's rate does not tell whether it is bulk, so all that are heavy enough to be are asked.
         let may_be_bulk = |rate| hop.bulk > 0.0 && rate >= BULK_SHARE * (hop.firm + hop.bulk);
-        let loads = ByPriority::from_fn(|priority| {
-            senders.iter().filter(|it| it.0.priority == priority).map(|it| it.0.rate).sum()
-        });
+        let loads = priorities::loads(senders.iter().map(|it| &it.0));
         self.unanswered.retain(|_, asked| now - *asked < ROUND);
         let most = (FIRST_ASKED + 2 * self.released).min(MOST_UNANSWERED - self.unanswered.len());
         let mut awaited = BTreeMap::<_, ByPriority<Rate>>::new();
@@ -212,7 +219,7 @@ impl Shedding {
 
     /// Releases load from the offers so far, if the round is over or the queue overflows. `hop` describes the
     /// queue as it will be once the flows already released have left.
-    pub fn hold_auction(&mut self, node: &mut Node<'_>, account: &mut Account, hop: &Hop) {
+    pub fn hold_auction(&mut self, node: &mut Node<'_>, (queue, account): (Queue, &mut Account), hop: &Hop) {
         let (now, Some(round)) = (node.now, &mut self.round) else { return };
         // Traffic is lost until the released flows have really left.
         let losing = hop.is_overflowing() || account.describe(*hop).is_overflowing();
@@ -231,7 +238,7 @@ impl Shedding {
             answered / (answered + round.awaited.values().flat_map(ByPriority::values).sum::<Rate>()).max(1.0)
         };
         let is_patient = self.full_since.is_some_and(|since| now - since < PATIENCE);
-        let precedence = round.precedence(account, hop, is_patient, last);
+        let precedence = round.precedence((queue, account), hop, is_patient, last);
         let (vector, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut round.offers).into_iter().unzip();
         let has_grown =
             |it @ (own, _)| auction::has_grown(it, self.crowd.added_since(now, own), account.line_rate());

@@ -6,7 +6,7 @@ use super::Router;
 use crate::vector::margin;
 use crate::{
     CandidateView, Counters, LinkId, LinkView, MapSnapshot, Metric, NextHopView, NodeId, Observed, PathId,
-    Record, RouteView, Span, Standing, Table, Time,
+    Priority, Record, RouteView, Span, Standing, Table, Time,
 };
 
 impl Router {
@@ -106,7 +106,8 @@ impl Router {
             };
             CandidateView { link: candidate.link, metric: candidate.metric, standing }
         });
-        let newborn = self.table().detours(dest).map_or(PathId::VECTOR, |detours| detours.newborn);
+        let newborn =
+            self.table().detours(dest).map_or(PathId::VECTOR, |detours| detours.newborn(Priority::Normal));
         let detours = self.traffic.ingress.views(dest);
         (!candidates.is_empty()).then(|| RouteView {
             held_for,

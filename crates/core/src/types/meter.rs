@@ -196,6 +196,11 @@ pub trait Meter {
         false
     }
 
+    /// Whether any of this node's flows could have high priority. Only then does it ask what would make way for them.
+    fn has_high_class(&self) -> bool {
+        false
+    }
+
     /// The flows that have ended lately, in any order. Many were too short ever to show in [`Self::flows`].
     fn ended(&self) -> Vec<Ended> {
         Vec::new()

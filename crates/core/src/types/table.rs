@@ -1,11 +1,12 @@
 //! The forwarding table. [`neap_header::step`] decides by it, and has the rule that loop freedom rests on.
 
-use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use neap_header::step::{self, Hop, Refusal, Routes};
 
-use crate::{Capabilities, EpochTag, FlowId, FlowKind, LinkId, NodeId, PathId, Rate, Span};
+use crate::{
+    ByPriority, Capabilities, EpochTag, FlowId, FlowKind, LinkId, NodeId, PathId, Priority, Rate, Span,
+};
 
 /// The paths that an ingress has to one destination besides the vector's, and which of its flows take them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -14,28 +15,37 @@ pub struct Detours {
     pub paths: Vec<(PathId, Vec<LinkId>)>,
     /// The flows that have been moved since they began, in order of their ids.
     pub moved: Vec<(FlowId, PathId)>,
-    /// The path on which new flows start.
-    pub newborn: PathId,
+    pub births: ByPriority<Births>,
     /// For each kind of flow that some path drops, the only paths on which new ones may start, the best first.
     pub refuges: Vec<(FlowKind, PathId)>,
-    /// Where new flows start while `newborn` is full. This lists it and then the next best paths, each with its
-    /// *quota*: the most bytes a second that the route should send on it. A new flow takes the first that is within
-    /// its quota. The list is empty if `newborn` has none, unless there are `refuges`.
-    pub quotas: Vec<(PathId, Option<NonZeroU64>)>,
-    /// The quotas of all the paths that have one. A path's load is counted while it is off that list too, or it would
-    /// seem empty when it came back.
-    pub metered: Vec<(PathId, NonZeroU64)>,
-    /// The bytes a second that a new flow counts for against a quota, until its packets show its real rate.
-    pub expected: u64,
+    /// The paths that have a quota. A path's load is counted while no new flow may take it too, or it would seem empty
+    /// when it opened again.
+    pub metered: Vec<PathId>,
     pub test: Option<PathTest>,
     /// Without it, protected flows send no repair packets and are placed like any other.
     pub protection: Option<Protection>,
 }
 
+/// Where a route's new flows of one priority start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Births {
+    /// The paths, the best first, each with its *quota*: no flow starts on it while the route sends that many bytes a
+    /// second there, of all priorities together. If there are none, flows start on the vector's path.
+    pub paths: Vec<(PathId, Option<u64>)>,
+    /// The bytes a second that a new flow counts for against a quota, until its packets show its real rate.
+    pub expected: u64,
+}
+
+impl Births {
+    pub fn best(&self) -> PathId {
+        self.paths.first().map_or(PathId::VECTOR, |it| it.0)
+    }
+}
+
 /// How a route's protected flows are sent. Their originals are ordinary flows, and their repair packets have been granted room.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Protection {
-    /// The path on which a new protected flow starts, whatever `newborn` and the quotas say.
+    /// The path on which a new protected flow starts, whatever [`Detours::births`] says.
     pub first: Option<PathId>,
     /// The originals' path, if it loses packets. A packet that gets no copy takes [`Detours::newborn`] instead.
     pub lossy: Option<PathId>,
@@ -57,7 +67,7 @@ impl Protection {
 }
 
 /// Tests a path without trusting it with traffic. Now and then a packet of the flow is followed by one with the same
-/// headers and size but no content, which takes these links. The egress only counts it.
+/// headers and size but only noise for content, which takes these links. The egress only counts it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PathTest {
     pub links: Vec<LinkId>,
@@ -79,9 +89,27 @@ impl Detours {
         self.protection.as_ref().filter(|it| !it.is_standby)
     }
 
-    /// The first of a new flow's kinds that some path drops, and the best path for it.
-    pub fn refuge(&self, mut kinds: impl Iterator<Item = FlowKind>) -> Option<(FlowKind, PathId)> {
-        kinds.find_map(|kind| self.refuges.iter().copied().find(|it| it.0 == kind))
+    /// The best path for a new flow of this priority, were no quota reached.
+    pub fn newborn(&self, priority: Priority) -> PathId {
+        self.births[priority].best()
+    }
+
+    /// The path on which a new flow starts: the first that is within its quota, and does not drop any of its `kinds`.
+    /// `load` gives all that the route sends on a path.
+    pub fn place(
+        &self,
+        priority: Priority,
+        mut kinds: impl Iterator<Item = FlowKind>,
+        load: impl Fn(PathId) -> Rate,
+    ) -> PathId {
+        let (kind, refuge) =
+            kinds.find_map(|kind| self.refuges.iter().copied().find(|it| it.0 == kind)).unzip();
+        let has_room = |&&(path, quota): &&(PathId, Option<u64>)| {
+            kind.is_none_or(|kind| self.refuges.contains(&(kind, path)))
+                && quota.is_none_or(|quota| load(path) < quota as Rate)
+        };
+        let with_room = self.births[priority].paths.iter().find(has_room).map(|it| it.0);
+        with_room.or(refuge).unwrap_or(self.newborn(priority))
     }
 
     pub fn has_moved(&self, flow: FlowId) -> bool {
@@ -89,11 +117,11 @@ impl Detours {
     }
 
     /// The path that a flow takes now, and that path's waypoints. `last` is the path that the flow's last
-    /// packet took, or `None` for a new flow.
-    pub fn path_of(&self, flow: FlowId, last: Option<PathId>) -> (PathId, &[LinkId]) {
+    /// packet took, or on which a new flow was [placed](Self::place).
+    pub fn path_of(&self, flow: FlowId, last: PathId) -> (PathId, &[LinkId]) {
         let id = match self.moved.binary_search_by_key(&flow, |&(flow, _)| flow) {
             Ok(index) => self.moved[index].1,
-            Err(_) => last.unwrap_or(self.newborn),
+            Err(_) => last,
         };
         self.path(id)
     }

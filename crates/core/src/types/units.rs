@@ -225,7 +225,7 @@ impl Sub for Metric {
 pub type Rate = f64;
 
 /// One value for each [`Priority`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ByPriority<T> {
     pub high: T,
     pub normal: T,

@@ -34,7 +34,7 @@ pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_
 pub use padding::Padding;
 pub use pause::Pause;
 pub use policy::{Introduction, PolicyFrame, PolicySummary};
-pub use probe::{Age, Claim, Detail, Elasticity, Hop, Probe, Purpose};
+pub use probe::{Age, Claim, Detail, Elasticity, Hop, Probe, Purpose, Yield};
 pub use receipt::{FarClock, PathSkew, Poll, Receipt};
 
 use crate::NodeId;

@@ -4,15 +4,13 @@ use std::num::{NonZeroU8, NonZeroU16};
 
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{link, list, put_list, put_rate, put_sized_link, rate, sized_link};
-use crate::{LinkId, Metric, NodeId, Rate, Span};
+use crate::{ByPriority, LinkId, Metric, NodeId, Priority, Rate, Span};
 
 /// Stands for the far end of a hop that has not been reported on yet. Zero is never a node.
 const NOBODY: NodeId = NodeId(0);
 const QUEUE_STEP: Span = Span(10);
 /// The unit of a packet size. Sizes of 255 units or more are taken as unknown.
 const SIZE_STEP: u16 = 8;
-/// The byte that follows the packet size in a hasty claim.
-const HASTY: u8 = 1;
 const WINDOW_STEP: Span = Span::millis(32);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -24,6 +22,8 @@ pub struct Probe {
     pub purpose: Purpose,
     /// The mean size of the packets for which a query or a claim wants room, sized as in [`Count`](crate::Count).
     pub packet_size: Option<NonZeroU16>,
+    /// The ingress may have flows of high priority, and so wants [`Hop::yields`] for those too. A claim never does.
+    pub has_high: bool,
     pub homeward: bool,
     /// The links still to take, the next one last. After them the probe follows the vector.
     pub ahead: Vec<LinkId>,
@@ -115,8 +115,23 @@ pub struct Hop {
     /// What is left of the settling window that a change of topology here has opened. In it, routes may
     /// change in spite of their holds.
     pub window: Span,
+    /// Only a probe that is no claim brings this, and only if all nodes on its path know of it.
+    pub yields: Yield,
     /// Present only in a trace.
     pub detail: Option<Detail>,
+}
+
+/// The part of a tunnel's firm load that makes way for new flows of a higher priority, so that those need not count it.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Yield {
+    pub to_high: f32,
+    pub to_normal: f32,
+}
+
+impl Yield {
+    pub fn to(self, priority: Priority) -> Rate {
+        ByPriority { high: self.to_high, normal: self.to_normal, low: 0.0 }[priority].into()
+    }
 }
 
 /// What only an operator wants to know of a hop.
@@ -181,6 +196,7 @@ impl Hop {
             full: false,
             clearing_harm: 0.0,
             window: Span::ZERO,
+            yields: Yield::default(),
             detail: None,
         }
     }
@@ -266,6 +282,7 @@ impl Hop {
             full,
             clearing_harm,
             window,
+            yields: Yield::default(),
             detail,
         })
     }
@@ -314,7 +331,16 @@ impl Probe {
         let mut tail = [steps.unwrap_or(0), 0, 0, 0];
         if let Purpose::Reserve(Claim { hasty, oldest, left, .. }) = self.purpose {
             let [oldest, left] = [oldest, left].map(|age| age.map_or(0, |it| it.0.get()));
-            tail[1..].copy_from_slice(&[if hasty { HASTY } else { 0 }, oldest, left]);
+            tail[1..].copy_from_slice(&[hasty.into(), oldest, left]);
+        } else if self.has_high || self.hops.iter().any(|hop| hop.yields != Yield::default()) {
+            out.extend([tail[0], self.has_high.into()]);
+            for (at, hop) in self.hops.iter().enumerate().filter(|(_, hop)| hop.yields != Yield::default()) {
+                out.push(at as u8);
+                [hop.yields.to_high, hop.yields.to_normal]
+                    .into_iter()
+                    .for_each(|it| put_rate(out, it.into()));
+            }
+            return;
         }
         out.extend(&tail[..tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]);
     }
@@ -341,15 +367,22 @@ impl Probe {
             }),
             _ => return Ok(None),
         };
-        let (ahead, back, hops) = (list(body, link)?, list(body, link)?, list(body, Hop::decode)?);
+        let (ahead, back, mut hops) = (list(body, link)?, list(body, link)?, list(body, Hop::decode)?);
         if back.len() >= hops.len() {
             return Err(Malformed::Range);
         }
         let steps = body.u8().ok().filter(|&steps| steps < u8::MAX).unwrap_or(0);
         let packet_size = NonZeroU16::new(SIZE_STEP * u16::from(steps));
+        let flag = body.u8() == Ok(1);
+        let has_high = flag && !matches!(purpose, Purpose::Reserve(_));
         if let Purpose::Reserve(claim) = &mut purpose {
-            claim.hasty = body.u8() == Ok(HASTY);
+            claim.hasty = flag;
             [claim.oldest, claim.left] = [(); 2].map(|()| body.u8().ok().and_then(NonZeroU8::new).map(Age));
+        } else {
+            // Whatever follows the hops' yields is left to later versions.
+            while let Some(hop) = body.u8().ok().and_then(|at| hops.get_mut(usize::from(at))) {
+                hop.yields = Yield { to_high: rate(body)? as f32, to_normal: rate(body)? as f32 };
+            }
         }
         Ok(Some(Self {
             ingress,
@@ -357,6 +390,7 @@ impl Probe {
             ticket,
             purpose,
             packet_size,
+            has_high,
             homeward: kind & 1 == 1,
             ahead,
             back,

@@ -41,7 +41,11 @@ fn stream_beside_a_narrow_shortcut() -> Net {
 /// Makes a call of one packet, waits for `gap_s`, and returns the path that the call took.
 fn call(net: &mut Net, gap_s: u64) -> PathId {
     let (dest, at) = (id(1), net.now);
-    let path = net.nodes[0].router.table().detours(dest).map_or(PathId::VECTOR, |it| it.newborn);
+    let path = net.nodes[0]
+        .router
+        .table()
+        .detours(dest)
+        .map_or(PathId::VECTOR, |it| it.newborn(neap_core::Priority::Normal));
     net.nodes[0].plane.ended = vec![Ended { dest, path, flows: 1, rate: 100.0, at, paused: None }];
     net.run(gap_s.min(10) * 1000);
     net.nodes[0].plane.ended.clear();

@@ -283,6 +283,7 @@ fn a_steady_stream_of_probes_does_not_starve_a_census() {
             ticket,
             purpose,
             packet_size: None,
+            has_high: false,
             homeward: false,
             ahead,
             back,

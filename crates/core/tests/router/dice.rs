@@ -8,7 +8,7 @@ use neap_core::wire::{
     Elasticity, Era, FarClock, FlowGroup, GroupState, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members,
     Message, NodeFacts, Notice, Offer, Packet, Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt,
     RecordPart, Release, Request, Scope, StrandedPart, Traits, TunnelFacts, TunnelReading, TunnelState,
-    Update, WantMembers,
+    Update, WantMembers, Yield,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, Histogram, Label, LinkId,
@@ -98,6 +98,7 @@ impl Dice {
             full: self.flag(),
             clearing_harm: self.rate(),
             window: Span::millis(32) * self.up_to(255),
+            yields: Yield::default(),
             detail: self.maybe(|it| Detail {
                 distance: cost - Metric(it.up_to(1 << 20) as u32),
                 back: it.maybe(|it| Metric(it.up_to(1 << 30) as u32)),
@@ -122,6 +123,10 @@ impl Dice {
         }
     }
 
+    fn yields(&mut self) -> Yield {
+        self.maybe(|it| Yield { to_high: it.rate() as f32, to_normal: it.rate() as f32 }).unwrap_or_default()
+    }
+
     fn probe(&mut self) -> Probe {
         let purposes = [Purpose::Query(self.rate()), Purpose::Survey, Purpose::Refresh, Purpose::Trace];
         let purpose = purposes.get(self.below(7) as usize).copied();
@@ -134,10 +139,13 @@ impl Dice {
             ticket: self.u16(),
             purpose: purpose.unwrap_or_else(|| Purpose::Reserve(self.claim())),
             packet_size: (8 * self.below(255) as u16).try_into().ok(),
+            has_high: purpose.is_some() && self.flag(),
             homeward: self.flag(),
             ahead: (0..ahead).map(|_| self.link()).collect(),
             back: (0..home).map(|_| self.link()).collect(),
-            hops: (0..=behind).map(|_| self.hop()).collect(),
+            hops: (0..=behind)
+                .map(|_| Hop { yields: purpose.map(|_| self.yields()).unwrap_or_default(), ..self.hop() })
+                .collect(),
         }
     }
 

@@ -193,6 +193,7 @@ fn probe(ingress: NodeId, ticket: u16, purpose: Purpose, ahead: Vec<LinkId>) -> 
         ticket,
         purpose,
         packet_size: None,
+        has_high: false,
         homeward: false,
         ahead,
         back: Vec::new(),

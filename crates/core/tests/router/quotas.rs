@@ -38,6 +38,8 @@ fn a_route_with_a_detour_has_a_quota_on_its_narrow_path() {
     net.nodes[0].router.set_capacity(net.now, LinkId(0), Some(1.5e6));
     net.run(5_000);
     let detours = net.nodes[0].router.table().detours(dest).unwrap();
-    let [(PathId::VECTOR, Some(quota)), (next, _)] = detours.quotas[..] else { panic!("{detours:?}") };
-    assert!((1_150_000..1_380_000).contains(&quota.get()) && next == detours.paths[0].0, "{detours:?}");
+    let [(PathId::VECTOR, Some(quota)), (next, _)] = detours.births.normal.paths[..] else {
+        panic!("{detours:?}")
+    };
+    assert!((1_150_000..1_380_000).contains(&quota) && next == detours.paths[0].0, "{detours:?}");
 }

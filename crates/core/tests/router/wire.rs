@@ -5,7 +5,7 @@ use neap_core::wire::{
     Detail, Echo, Elasticity, Era, FarClock, FlowGroup, Greeting, GroupState, Growth, Hello, Hop, Lot,
     MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding,
     Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment,
-    Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
+    Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers, Yield,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, EpochTag, Histogram,
@@ -60,6 +60,7 @@ const HOP: Hop = Hop {
     full: false,
     clearing_harm: 0.0,
     window: Span::ZERO,
+    yields: Yield { to_high: 0.0, to_normal: 0.0 },
     detail: None,
 };
 const FULL_HOP: Hop = Hop {
@@ -86,6 +87,7 @@ fn probe(purpose: Purpose) -> Probe {
         ticket: 7,
         purpose,
         packet_size: None,
+        has_high: false,
         homeward: false,
         ahead,
         back,
@@ -220,6 +222,7 @@ fn messages() -> Vec<(Message, &'static str)> {
             fresh: 5,
         }))
     };
+    let yielding = Hop { yields: Yield { to_high: 1.0, to_normal: 0.5 }, ..HOP };
     let (back, hops) = (vec![LinkId(300)], vec![HOP, FULL_HOP]);
     let homeward = Probe { homeward: true, ahead: Vec::new(), back, hops, ..probe(Purpose::Trace) };
     let (link, dest, lots) =
@@ -323,6 +326,10 @@ fn messages() -> Vec<(Message, &'static str)> {
         (
             claim(Elasticity::Bulk, false),
             "12 1b 10 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 06 0102 09 8000 7f00",
+        ),
+        (
+            Message::Probe(Probe { has_high: true, hops: vec![yielding], ..probe(Purpose::Survey) }.into()),
+            "12 1b 02 0009 0102 07 02 01 02 00 01 01 06 0102 09 8000 7f00 00 01 00 7f00 7e00",
         ),
         (
             Message::Probe(homeward.into()),

@@ -183,7 +183,7 @@ impl View<'_> {
         let table = self.cx.router.table();
         let wanted = |to, headers: &_| dest.is_none_or(|dest| dest == to) && pattern.matches(headers);
         let place = |(flow, headers, class): (neap_core::Flow, _, _)| {
-            let detour = table.detours(flow.dest).map(|it| it.path_of(flow.id, Some(flow.path)));
+            let detour = table.detours(flow.dest).map(|it| it.path_of(flow.id, flow.path));
             let (path, links) = detour.unwrap_or((PathId::VECTOR, &[]));
             let link = links.first().copied().or(table.next_hop(flow.dest));
             Placed { headers, class, dest: flow.dest, rate: flow.rate, path, link }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use neap_api::control::{Detour, OwnTraffic};
 use neap_api::units::{MBIT, millis};
-use neap_core::{DetourView, NodeId, PathId, Rate, Time};
+use neap_core::{DetourView, NodeId, PathId, Priority, Rate, Time};
 
 use super::view::View;
 
@@ -17,7 +17,7 @@ impl View<'_> {
         for flow in self.cx.plane.traffic.flows(now) {
             // A flow may have been moved since its last packet.
             let detours = self.cx.router.table().detours(flow.dest);
-            let path = detours.map_or(PathId::VECTOR, |it| it.path_of(flow.id, Some(flow.path)).0);
+            let path = detours.map_or(PathId::VECTOR, |it| it.path_of(flow.id, flow.path).0);
             let total = totals.entry((flow.dest, path)).or_default();
             *total = (total.0 + 1, total.1 + flow.rate);
         }
@@ -26,7 +26,8 @@ impl View<'_> {
 
     pub fn own_traffic(&self, flows: &FlowsByPath, dest: NodeId, path: PathId) -> OwnTraffic {
         let (flows, rate) = flows.0.get(&(dest, path)).copied().unwrap_or_default();
-        let newborn = self.cx.router.table().detours(dest).map_or(PathId::VECTOR, |it| it.newborn);
+        let newborn =
+            self.cx.router.table().detours(dest).map_or(PathId::VECTOR, |it| it.newborn(Priority::Normal));
         OwnTraffic { flows, rate_mbit: rate / MBIT, takes_new_flows: path == newborn }
     }
 

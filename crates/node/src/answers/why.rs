@@ -8,7 +8,7 @@ use neap_api::control::flows::Sender;
 use neap_api::control::{Alternative, Announcer, Answer, Change, Explanation, Hop, TracedPath};
 use neap_api::text::Plain;
 use neap_api::units::{MBIT, millis};
-use neap_core::{CandidateView, LinkId, NodeId, PathId, Span, Time, wire};
+use neap_core::{CandidateView, LinkId, NodeId, PathId, Priority, Span, Time, wire};
 use neap_packet::is_default;
 
 use super::flows::Pattern;
@@ -216,7 +216,14 @@ impl View<'_> {
             .map(|flows| flows.iter().filter(|it| it.dest == dest).map(|it| it.path).collect());
         let is_asked_for = |id: PathId| match taken.as_deref() {
             None => true,
-            Some([]) => id == self.cx.router.table().detours(dest).map_or(PathId::VECTOR, |it| it.newborn),
+            Some([]) => {
+                id == self
+                    .cx
+                    .router
+                    .table()
+                    .detours(dest)
+                    .map_or(PathId::VECTOR, |it| it.newborn(Priority::Normal))
+            }
             Some(paths) => paths.contains(&id),
         };
         let view = self.cx.router.route_view(now, dest);

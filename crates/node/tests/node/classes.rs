@@ -30,6 +30,38 @@ pub fn flows(network: &mut Network, node: usize, class: Option<&str>) -> Flows {
     flows
 }
 
+/// From node 1 to node 2 it is 5 ms at 10 Mbit/s, or 50 ms by node 3. Node 4 lies before node 1.
+#[test]
+fn a_stream_of_short_low_flows_pushes_no_game_off_a_full_tunnel() {
+    for (ingress, call_length) in [(1, 10), (4, 1)] {
+        let tunnels = [(1, 2, 5), (1, 3, 25), (3, 2, 25), (4, 1, 1)];
+        let mut network = Network::new(4, &tunnels.map(|(a, b, _)| (a, b)));
+        for (a, b, delay_ms) in tunnels {
+            (network.wire(a, b).delay, network.wire(b, a).delay) =
+                (Span::millis(delay_ms), Span::millis(delay_ms));
+        }
+        narrow(&mut network, 1, 2, 10.0, 100);
+        network[ingress].config +=
+            "[[class]]\nname = 'games'\nmatch = [{ dscp = ['EF'] }]\npriority = 'high'\n";
+        network.start_all();
+        let games = [(); 8].map(|()| network.stream(ingress, 2, 100));
+        games.iter().for_each(|&it| (network[it].every, network[it].tos) = (Span::millis(20), EF));
+        network.run_for(Span::secs(15));
+        let calls = [(); 8].map(|()| network.stream(1, 2, 1100));
+        for call in calls {
+            (network[call].every, network[call].tos, network[call].call_length) =
+                (Span::millis(5), CS1, call_length);
+        }
+        network.run_for(Span::secs(10));
+        let lost_early = network.lost(&calls);
+        network.run_for(Span::secs(5));
+
+        let arrivals = games.iter().flat_map(|&it| network[it].arrived.values());
+        let detoured = arrivals.filter(|it| usize::from(it.relays) > usize::from(ingress == 4)).count();
+        assert_eq!((detoured, network.lost(&calls)), (0, lost_early), "games from node {ingress}");
+    }
+}
+
 /// Each stream takes 4 Mbit/s, and the relay's tunnel carries 10.
 #[test]
 fn a_relay_honours_the_ingresss_classes_and_a_reload_changes_them_for_running_flows() {

@@ -153,6 +153,20 @@ fn a_path_that_damages_packets_is_left() {
     }
 }
 
+#[test]
+fn flows_never_return_to_a_relay_that_overwrites_their_payload_with_one_value() {
+    for value in [0x00, 0xff] {
+        let (mut network, stream) = diamond();
+        network.wire(2, 3).alter(move |datagram| {
+            if is_data_for_3(datagram) {
+                DataPacket::parse(&mut datagram.bytes).unwrap().inner[28..].fill(value);
+            }
+        });
+        network.run_for(MINUTE * 2);
+        assert_repaired(&network, stream);
+    }
+}
+
 /// Gives the one flow of large packets, and one of the 300 of small ones.
 fn thin_flow_among_many() -> (Network, StreamId, StreamId) {
     let (mut network, other) = diamond();

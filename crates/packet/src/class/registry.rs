@@ -99,6 +99,7 @@ pub(super) struct Compiled {
 struct State {
     configured: Vec<Class>,
     protects: bool,
+    has_high: bool,
     compiled: Arc<Compiled>,
     /// Every class that has ever been in force, by [`ClassId::place`], with the counts of the tallies that are gone.
     known: Vec<ClassTotal>,
@@ -149,6 +150,7 @@ impl Classes {
             });
             classes.extend(matches.iter().map(|_| *id));
         }
+        state.has_high = configured.iter().any(|class| class.priority == Priority::High);
         state.protects = configured.iter().any(|class| class.protect);
         let edition = state.compiled.edition + 1;
         (state.configured, state.compiled) = (copy, Compiled { edition, index, classes }.into());
@@ -158,6 +160,11 @@ impl Classes {
     /// Whether any class in force is protected.
     pub fn protects(&self) -> bool {
         self.state.lock().protects
+    }
+
+    /// Whether any class has high priority.
+    pub fn has_high(&self) -> bool {
+        self.state.lock().has_high
     }
 
     pub(super) fn edition(&self) -> u64 {

@@ -53,7 +53,7 @@ impl Switch {
         if let Some(detours) = view.table.detours(dest).filter(|_| sequence.is_none() && has_way)
             && detours.protection.as_ref().is_some_and(|it| it.lossy == Some(placed.path))
         {
-            placed.links = detours.path(detours.newborn).1;
+            placed.links = detours.path(detours.newborn(placed.class.priority())).1;
         }
         let mut options = OptionsBuffer::default();
         sequence.inspect(|&it| options.add_sequence(it));

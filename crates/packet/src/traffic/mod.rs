@@ -17,7 +17,7 @@ mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::num::{NonZeroU16, NonZeroU64};
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -358,7 +358,7 @@ pub struct Placement<'a> {
     pub links: &'a [LinkId],
     /// The path is the flow's own, and not its bucket's.
     is_apart: bool,
-    quota: Option<NonZeroU64>,
+    has_quota: bool,
     /// The rate that the flow is expected to have, if this is its first packet.
     expected: Option<u64>,
 }
@@ -526,7 +526,7 @@ impl Recorder {
                 path: PathId::VECTOR,
                 links: &[],
                 is_apart: false,
-                quota: None,
+                has_quota: false,
                 expected: None,
             };
         };
@@ -541,12 +541,10 @@ impl Recorder {
         let first = || detours.protection.as_ref().filter(|_| class.is_protected())?.first;
         let open = || {
             let kinds = (!detours.refuges.is_empty()).then(|| packet.kinds(class.priority()));
-            let (kind, refuge) = kinds.and_then(|kinds| detours.refuge(kinds)).unzip();
-            self.traffic.quotas.path_with_room(now, (dest, kind), detours).or(refuge)
+            let load = |path| self.traffic.quotas.rate(now, dest, path);
+            detours.place(class.priority(), kinds.into_iter().flatten(), load)
         };
-        let (path, links) = detours.path_of(id, last.or_else(first).or_else(open));
-        let quota = detours.quotas.iter().find(|it| it.0 == path).and_then(|it| it.1);
-        let quota = quota.or_else(|| detours.metered.iter().find(|it| it.0 == path).map(|it| it.1));
+        let (path, links) = detours.path_of(id, last.or_else(first).unwrap_or_else(open));
         Placement {
             dest,
             flow,
@@ -554,16 +552,16 @@ impl Recorder {
             path,
             links,
             is_apart: id == flow,
-            quota,
-            expected: last.is_none().then_some(detours.expected),
+            has_quota: detours.metered.contains(&path),
+            expected: last.is_none().then_some(detours.births[class.priority()].expected),
         }
     }
 
     /// `bytes` is the packet's size on the tunnel, here and below.
     pub fn count_flow(&mut self, now: Time, placed: Placement<'_>, packet: &Dissection<'_>, bytes: usize) {
         self.classifier.count(placed.class, bytes);
-        if let Some(quota) = placed.quota {
-            self.traffic.quotas.count(now, (placed.dest, placed.path), quota, bytes, placed.expected);
+        if placed.has_quota {
+            self.traffic.quotas.count(now, (placed.dest, placed.path), bytes, placed.expected);
         }
         self.flows.count(now, (placed.dest, placed.flow), (placed.path, placed.is_apart), bytes, || {
             (packet.headers(), packet.is_elastic(), placed.class)

@@ -1,16 +1,15 @@
-//! Tells whether a route is sending more on a path than [its quota](Detours::quotas), by a moving average that is
+//! Measures what a route sends on each path that has [a quota](neap_core::Births), by a moving average that is
 //! far quicker than the rates which the core is told.
 //!
 //! Flows that start together would all get in before any of them showed in that average. So each also counts for
-//! its [expected rate](Detours::expected), which fades just as its packets take over. Flows that have ended linger
+//! its expected rate, which fades just as its packets take over. Flows that have ended linger
 //! in the average in the same way, so only starts beyond the usual number are added.
 
-use std::num::NonZeroU64;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Detours, FlowKind, NodeId, PathId, Span, Time};
+use neap_core::{NodeId, PathId, Rate, Span, Time};
 
 /// Paths share this many loads. Two that fall on the same one only turn new flows away sooner.
 const LOADS: usize = 4096;
@@ -42,7 +41,7 @@ impl<const OVER: u64> Fading<OVER> {
     }
 }
 
-/// The load of one path. Each part is a share of the quota.
+/// The load of one path. Each part is in bytes a second.
 #[derive(Default)]
 struct Load {
     sent: Fading<QUICK>,
@@ -69,33 +68,17 @@ impl Quotas {
         &self.0[(usize::from(dest.0) + usize::from(path.0) * 2_531) % LOADS]
     }
 
-    /// The first of the listed paths that is within its quota, and does not drop this kind of flow.
-    pub fn path_with_room(
-        &self,
-        now: Time,
-        (dest, kind): (NodeId, Option<FlowKind>),
-        detours: &Detours,
-    ) -> Option<PathId> {
-        let is_open = |path| kind.is_none_or(|kind| detours.refuges.contains(&(kind, path)));
-        let is_within = |path| self.load(dest, path).at(now) < 1.0;
-        let mut open = detours.quotas.iter().filter(|it| is_open(it.0));
-        open.find(|&&(path, quota)| quota.is_none() || is_within(path)).map(|it| it.0)
+    pub fn rate(&self, now: Time, dest: NodeId, path: PathId) -> Rate {
+        self.load(dest, path).at(now).into()
     }
 
     /// Counts a packet. The first of a flow comes with that flow's `expected` rate.
-    pub fn count(
-        &self,
-        now: Time,
-        (dest, path): (NodeId, PathId),
-        quota: NonZeroU64,
-        bytes: usize,
-        expected: Option<u64>,
-    ) {
-        let (load, quota) = (self.load(dest, path), quota.get() as f32);
-        load.sent.add(now, bytes as f32 / (quota * Span(QUICK).as_secs() as f32));
-        if let Some(share) = expected.map(|rate| rate as f32 / quota) {
-            load.starting.add(now, share);
-            load.usually_starting.add(now, share * QUICK as f32 / SLOW as f32);
+    pub fn count(&self, now: Time, (dest, path): (NodeId, PathId), bytes: usize, expected: Option<u64>) {
+        let load = self.load(dest, path);
+        load.sent.add(now, bytes as f32 / Span(QUICK).as_secs() as f32);
+        if let Some(rate) = expected {
+            load.starting.add(now, rate as f32);
+            load.usually_starting.add(now, rate as f32 * QUICK as f32 / SLOW as f32);
         }
     }
 }

@@ -62,7 +62,9 @@ impl Flow {
     /// The path that an ingress with this table gives the flow's next packet.
     pub(super) fn waypoints<'t>(&self, table: &'t Table) -> (PathId, &'t [LinkId]) {
         let detours = table.detours(self.ends().1);
-        detours.map_or((PathId::VECTOR, &[]), |detours| detours.path_of(self.id, self.path_id))
+        detours.map_or((PathId::VECTOR, &[]), |detours| {
+            detours.path_of(self.id, self.path_id.unwrap_or(detours.newborn(self.priority)))
+        })
     }
 
     pub fn kind(&self) -> PacketKind {

@@ -1,5 +1,6 @@
 //! Flows of several priorities on tunnels of 100 Mbit/s.
 
+use neap_judge::Report;
 use neap_judge::report::LastMinute;
 use neap_sim::{Options, simulate};
 use serde_json::{Value, json};
@@ -31,6 +32,57 @@ fn the_lower_priority_leaves_a_full_tunnel_although_more_flows_must_move() {
             assert!(moved > 16.0 && last.loss == 0.0 && last.moves == 0, "{leaves} from {from}: {last:?}");
         }
     }
+}
+
+/// So many flows run at each moment from `start_s` on. Each lasts about `mean_s`, and another then takes its place.
+fn sessions(
+    count: u32,
+    from: &str,
+    rate_mbit: f64,
+    priority: &str,
+    [start_s, mean_s]: [f64; 2],
+) -> Vec<Value> {
+    let lane = |lane: u32| {
+        let length_s = mean_s * (0.5 + f64::from(lane) / f64::from(count));
+        let starts = (0..).map(move |nth| start_s + f64::from(lane) / 20.0 + length_s * f64::from(nth));
+        starts.take_while(|&at| at < 150.0).map(move |at| {
+            json!({"from": from, "to": "b", "rate_mbit": rate_mbit, "priority": priority, "port": 1,
+                "start_s": at, "stop_s": at + length_s})
+        })
+    };
+    (0..count).flat_map(lane).collect()
+}
+
+/// The tunnel from `a` to `b` has a wide way round that is 45 ms longer. Gives the report, and how full the tunnel was.
+fn at_peak(flows: &[Vec<Value>]) -> (Report, f64) {
+    let mut tunnels =
+        [("a", "b", 5), ("a", "x", 25), ("x", "b", 25), ("near", "a", 1)].map(|(a, b, ms)| tunnel(a, b, ms));
+    tunnels[1..].iter_mut().for_each(|wide| wide["rate_mbit"] = 1000.into());
+    let report = run(&scenario(150, tunnels.into(), flows.concat().into(), json!([])));
+    let loads = Vec::from_iter(report.series.tunnels[0].load[30..].iter().flatten().copied().map(f64::from));
+    let fullness = loads.iter().sum::<f64>() / loads.len() as f64;
+    (report, fullness)
+}
+
+#[test]
+fn new_games_start_on_a_short_path_that_lower_priorities_keep_full() {
+    for (from, lower) in [("a", "low"), ("near", "normal")] {
+        let (report, fullness) = at_peak(&[
+            sessions(30, from, 0.3, "high", [0.0, 20.0]),
+            sessions(50, "a", 3.0, lower, [5.0, 30.0]),
+        ]);
+        assert!(report.high.unwrap().excess_ms.mean < 0.2 && fullness > 0.8, "{fullness} full: {report}");
+        assert!(report.overall.unwrap().loss < 1e-4, "{report}");
+    }
+}
+
+#[test]
+fn flows_that_are_all_of_high_priority_share_the_paths_like_any_others() {
+    let (report, fullness) = at_peak(&[
+        sessions(25, "a", 3.0, "high", [0.0, 20.0]),
+        sessions(25, "near", 3.0, "high", [0.0, 20.0]),
+    ]);
+    assert!(report.overall.unwrap().loss < 1e-4 && fullness > 0.8, "{fullness} full: {report}");
 }
 
 #[test]

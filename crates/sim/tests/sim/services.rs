@@ -51,3 +51,13 @@ fn a_flow_with_a_port_keeps_off_a_shorter_line_that_its_bursts_would_overflow() 
     });
     assert!(unseen > 0.0 && seen == 0.0, "{unseen} and {seen} Gbit");
 }
+
+#[test]
+fn flows_try_no_other_tunnel_of_a_relay_that_has_damaged_their_packets() {
+    let mut tunnels =
+        vec![tunnel("a", "far", 40), tunnel("far", "b", 40), tunnel("bad", "b", 5), tunnel("a", "bad", 5)];
+    tunnels.extend([("a", "x"), ("x", "bad"), ("bad", "y"), ("y", "b")].map(|(a, b)| tunnel(a, b, 4)));
+    let damage = ["b", "y"].map(|to| json!({"at_s": 15, "do": "set", "a": "bad", "b": to, "damages": true}));
+    let report = run(&scenario(200, tunnels.into(), json!([flow(443, 1.0)]), json!(damage)));
+    assert!(hit_flows(&report) == 1 && report.lost_gbit < 0.007, "{report}");
+}

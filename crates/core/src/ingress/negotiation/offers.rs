@@ -8,11 +8,12 @@ use super::survey::Survey;
 use crate::ingress::plan::{Move, Planner, Relief, is_bulk};
 use crate::ingress::probes::Reports;
 use crate::ingress::route::Route;
+use crate::ingress::steps::crosses;
 use crate::map::Tunnel;
 use crate::node::Node;
 use crate::owner::room::FILL;
 use crate::wire::{Body, Elasticity, Hop, Lot, Offer, Release};
-use crate::{Flow, FlowId, NodeId, Rate};
+use crate::{Flow, FlowId, HIGH_SHARE, NodeId, Priority, Rate};
 
 /// Flows share a lot, which is one entry of an offer, while their rates and harms are within this factor of
 /// the lot's first flow. That keeps an offer of thousands of flows short.
@@ -40,11 +41,22 @@ struct Sent {
     bulk: bool,
     /// The flows that were offered, with their harms.
     flows: Vec<(FlowId, f64)>,
+    lots: Vec<Lot>,
     /// The growth that the offer told of, if the route is on hold.
     growth: Rate,
     /// All that the route sends into the tunnel.
     sending: Rate,
     release: Option<Release>,
+}
+
+impl Sent {
+    /// The highest priority that a release of this rate reaches. An auction takes the lowest first.
+    fn highest_in(&self, rate: Rate) -> Priority {
+        let up_to = |highest| {
+            self.lots.iter().filter(|lot| lot.priority <= highest).map(|lot| lot.rate).sum::<Rate>()
+        };
+        Priority::ALL.into_iter().find(|&it| up_to(it) >= ROUNDING * rate).unwrap_or(Priority::High)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -102,7 +114,14 @@ impl Offers {
         let excess = |(tunnel, hop): (&Tunnel, &Hop)| {
             let offer = offers.get(tunnel).filter(|_| hop.full)?;
             let load = (hop.firm + offer.hidden).max(offer.sending);
-            Some((*tunnel, Relief { rate: AMPLE * (load - FILL * hop.capacity), most_harm: f64::INFINITY }))
+            Some((
+                *tunnel,
+                Relief {
+                    rate: AMPLE * (load - FILL * hop.capacity),
+                    most_harm: f64::INFINITY,
+                    highest: Priority::High,
+                },
+            ))
         };
         planner.shed(busy.iter().filter_map(excess).collect(), &BTreeMap::new());
         // An offer is of one kind, and firm load goes first. Bulk is offered wherever none of ours can leave.
@@ -127,7 +146,14 @@ impl Offers {
                 let growth = offer.growth.map_or(0.0, |it| it.rate);
                 self.sent.insert(
                     tunnel,
-                    Sent { bulk: offer.bulk, flows, growth, sending: offer.sending, release: None },
+                    Sent {
+                        bulk: offer.bulk,
+                        flows,
+                        lots: offer.lots.clone(),
+                        growth,
+                        sending: offer.sending,
+                        release: None,
+                    },
                 );
             }
             if !offer.lots.is_empty() || self.asked_by.contains(&tunnel) {
@@ -186,13 +212,14 @@ impl Offers {
     ) {
         let (mut firm, mut bulk, mut harms) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for (tunnel, sent, Release { rate, clearing_harm, .. }) in self.released() {
+            let highest = sent.highest_in(rate);
             let rate = ROUNDING * rate - relief(tunnel);
             if sent.bulk {
                 bulk.insert(tunnel, rate);
             } else {
                 let urgent = clearing_harm == 0.0 || reports.get(tunnel).is_some_and(Hop::is_overflowing);
                 let most_harm = if urgent { f64::INFINITY } else { TOLERANCE * clearing_harm };
-                firm.insert(tunnel, Relief { rate, most_harm });
+                firm.insert(tunnel, Relief { rate, most_harm, highest });
                 harms.extend(sent.flows.iter().copied());
             }
         }
@@ -207,7 +234,15 @@ impl Offers {
             let share = if is_due { (sending / hop.firm).min(1.0) } else { 1.0 };
             let excess = sending - relief(tunnel) - share * FILL * hop.capacity;
             if excess > firm.get(&tunnel).map_or(0.0, |it| it.rate) {
-                firm.insert(tunnel, Relief { rate: excess, most_harm: f64::INFINITY });
+                let high = survey.flows.iter().filter(|it| {
+                    it.priority == Priority::High
+                        && survey.paths.get(&it.path).is_some_and(|path| crosses(path, tunnel))
+                });
+                let is_beyond_share =
+                    high.map(|flow| flow.rate).sum::<Rate>() > share * HIGH_SHARE * hop.capacity;
+                let highest = if is_beyond_share { Priority::High } else { Priority::Normal };
+                let highest = firm.get(&tunnel).map_or(highest, |it: &Relief| it.highest.max(highest));
+                firm.insert(tunnel, Relief { rate: excess, most_harm: f64::INFINITY, highest });
             }
         }
         planner.shed(firm, &harms);

@@ -65,7 +65,10 @@ fn moves(
 fn shed(firm: [Rate; 3], rates: &[Rate], wanted: Rate, most_harm: f64) -> Vec<(Rate, u16, bool)> {
     let hops = [0, 1, 2].map(|road| loaded(road, firm[usize::from(road)]));
     moves(hops, (0, rates, false), |it| {
-        it.shed([(first(0).tunnel, Relief { rate: wanted * 1e6, most_harm })].into(), &BTreeMap::new())
+        it.shed(
+            [(first(0).tunnel, Relief { rate: wanted * 1e6, most_harm, highest: Priority::High })].into(),
+            &BTreeMap::new(),
+        )
     })
 }
 
@@ -79,7 +82,7 @@ fn the_heaviest_flows_leave_by_the_nearest_road_with_room_until_enough_has_gone(
 fn the_flow_that_was_offered_at_the_least_harm_leaves_and_not_the_heaviest() {
     let hops = [loaded(0, 105.0), loaded(1, 75.0), loaded(2, 0.0)];
     let (wanted, harms) = (
-        [(first(0).tunnel, Relief { rate: 8e6, most_harm: f64::INFINITY })],
+        [(first(0).tunnel, Relief { rate: 8e6, most_harm: f64::INFINITY, highest: Priority::High })],
         [(FlowId(0), 1000.0), (FlowId(1), 250.0)],
     );
     let moves = moves(hops, (0, &[30.0, 8.0], false), |it| it.shed(wanted.into(), &harms.into()));
@@ -157,7 +160,11 @@ fn a_flow_that_is_barred_from_a_road_keeps_no_other_off_it() {
     });
     let moves = moves([loaded(0, 105.0), loaded(1, 0.0), loaded(2, 99.0)], (0, &[10.0, 9.5], false), |it| {
         it.faults = Some(&FAULTS);
-        it.shed([(first(0).tunnel, Relief { rate: 8e6, most_harm: f64::INFINITY })].into(), &BTreeMap::new())
+        it.shed(
+            [(first(0).tunnel, Relief { rate: 8e6, most_harm: f64::INFINITY, highest: Priority::High })]
+                .into(),
+            &BTreeMap::new(),
+        )
     });
     assert_eq!(moves, [(9.5, 1, false)]);
 }

@@ -3,6 +3,7 @@
 //!
 //! A new flow takes the path that would overflow least. Among paths that would not overflow, it takes the one
 //! with the least sum of delay and tolls. A *toll* is a penalty for a nearly full tunnel.
+//! Each priority is ranked by itself, and leaves out the load that its tunnels' owners say will make way for it.
 
 use super::{Path, Route, carried};
 use crate::ingress::probes::is_same;
@@ -11,7 +12,7 @@ use crate::map::length;
 use crate::node::{Node, typical_rate};
 use crate::owner::room::OVERFLOWING;
 use crate::wire::Hop;
-use crate::{Flow, Metric, PathId, Rate, Span, Time};
+use crate::{Births, ByPriority, Flow, Metric, PathId, Priority, Rate, Span, Time};
 
 /// A route with at least this many flows is likely to gain another soon, and one like those that it has.
 pub(in crate::ingress) const FEW_FLOWS: usize = 5;
@@ -41,17 +42,29 @@ fn toll(hop: &Hop, rate: Rate) -> f64 {
         + 1_000.0 * steps(REPELS_FROM, REPEL_STEP).powi(2)
 }
 
-/// The rate of a typical running flow, for a route that has these `flows`.
-pub(super) fn running_rate(node: &mut Node<'_>, flows: &[Flow]) -> Rate {
-    if flows.len() >= FEW_FLOWS { typical_rate(flows) } else { node.typical_rate() }
+/// The rates of a route's flows of one priority.
+#[derive(Clone, Copy)]
+pub(super) struct FlowSizes {
+    /// That of a typical running flow.
+    pub running: Rate,
+    /// That of the next new flow. Long flows are far commoner among the running ones than among the new, so the flows
+    /// that have ended are the better guide where they were lighter.
+    pub expected: Rate,
 }
 
 impl Route {
-    /// The rate that a new flow is expected to have. Long flows are far commoner among the running ones than among
-    /// the new, so the flows that have ended are the better guide where they were lighter.
-    pub(super) fn expected_rate(&self, node: &mut Node<'_>, flows: &[Flow]) -> Rate {
-        let running = running_rate(node, flows);
-        self.call_rate().map_or(running, |ended| if running > 0.0 { ended.min(running) } else { ended })
+    /// The best path for a new flow of no particular class.
+    pub(super) fn newborn(&self) -> PathId {
+        self.births.normal.best()
+    }
+
+    /// Where the priority has too few of the route's `flows`, all of those are the guide, or else all of the node's.
+    pub(super) fn flow_sizes(&self, node: &mut Node<'_>, flows: &[Flow], priority: Priority) -> FlowSizes {
+        let alike = Vec::from_iter(flows.iter().copied().filter(|flow| flow.priority == priority));
+        let enough = [&alike[..], flows].into_iter().find(|it| it.len() >= FEW_FLOWS);
+        let running = enough.map_or_else(|| node.typical_rate(), typical_rate);
+        let lighter = |ended: Rate| if running > 0.0 { ended.min(running) } else { ended };
+        FlowSizes { running, expected: self.call_rate().map_or(running, lighter) }
     }
 
     /// The path's tunnels as last reported, with their loads raised by `more` and by what this route has put
@@ -65,54 +78,45 @@ impl Route {
         })
     }
 
-    /// Sets the path for new flows, and those that take them while it is over its quota. Returns whether that
-    /// changed anything.
+    /// Ranks the paths for new flows of each priority. Returns whether that changed anything.
     pub(super) fn rank_for_births(&mut self, node: &mut Node<'_>) -> bool {
         let flows = node.flows(self.dest);
-        let typical = self.expected_rate(node, &flows);
-        let ranked = self.cheapest_first(node, &flows, typical);
-        // A quota keeps some room free. That is no reason to start a flow on a path that it would overflow.
-        let fitting = ranked.iter().filter(|&&(_, overflows)| !overflows);
-        let mut quotas: Vec<_> = fitting.map(|&(id, _)| (id, self.paths[&id].quota)).collect();
-        let (newborn, _) = ranked[0];
+        let open = self.open_paths(node, &flows);
+        let expected = ByPriority::from_fn(|priority| self.flow_sizes(node, &flows, priority).expected);
+        let ranked = ByPriority::from_fn(|it| self.cheapest_first(node, &open, it, expected[it]));
         let mut refuges = Vec::new();
         for kind in self.faults.singled_out() {
             let is_open = |id: &PathId| !self.faults.closes_to(kind, *id, &self.paths[id].steps);
-            refuges.extend(ranked.iter().map(|it| it.0).filter(is_open).map(|id| (kind, id)));
+            refuges.extend(ranked.normal.iter().map(|it| it.0).filter(is_open).map(|id| (kind, id)));
         }
-        // No flow gets past a path without a quota, unless that path drops its kind.
-        if let Some(unlimited) = quotas.iter().position(|(_, quota)| quota.is_none())
-            && refuges.is_empty()
-        {
-            quotas.truncate(if unlimited == 0 { 0 } else { unlimited + 1 });
-        }
-        let misjudged = !quotas.is_empty() && self.expected.abs_diff(typical as u64) > self.expected / 4;
-        let changed =
-            misjudged || (self.newborn, &self.quotas, &self.refuges) != (newborn, &quotas, &refuges);
+        let births = ByPriority::from_fn(|priority| {
+            // A quota keeps some room free. That is no reason to start a flow on a path that it would overflow.
+            let fitting = ranked[priority].iter().filter(|&&(_, overflows)| !overflows);
+            let mut paths =
+                Vec::from_iter(fitting.map(|&(id, _)| (id, self.paths[&id].quotas.map(|it| it[priority]))));
+            paths.extend(paths.is_empty().then_some((ranked[priority][0].0, None)));
+            // No flow gets past a path without a quota, unless that path drops its kind.
+            if let Some(unlimited) =
+                paths.iter().position(|(_, quota)| quota.is_none()).filter(|_| refuges.is_empty())
+            {
+                paths.truncate(unlimited + 1);
+            }
+            Births { paths, expected: expected[priority] as u64 }
+        });
+        let differs = |(old, new): (&Births, &Births)| {
+            let has_quota = new.paths.iter().any(|(_, quota)| quota.is_some());
+            old.paths != new.paths || has_quota && old.expected.abs_diff(new.expected) > old.expected / 4
+        };
+        let changed = self.refuges != refuges || self.births.values().zip(births.values()).any(differs);
         if changed {
-            self.refuges = refuges;
-            (self.newborn, self.quotas, self.expected) = (newborn, quotas, typical as u64);
+            (self.births, self.refuges) = (births, refuges);
         }
         changed
     }
 
-    /// The paths that new flows may take, which always include the vector's. Each comes with whether a flow
-    /// of the `typical` rate would overflow it.
-    fn cheapest_first(&self, node: &Node<'_>, flows: &[Flow], typical: Rate) -> Vec<(PathId, bool)> {
-        let vector = node.vector.metric(self.dest);
-        let cost = |(&id, path): (&PathId, &Path)| {
-            let (mut overflow, mut tolls) = (0.0, 0.0);
-            for hop in self.hops_with(path, flows, typical) {
-                overflow += (hop.fullness() - OVERFLOWING).max(0.0);
-                tolls += toll(&hop, typical);
-            }
-            if self.faults.closes(id, &path.steps) {
-                overflow = f64::INFINITY;
-            }
-            let delay = if path.steps.is_empty() { vector } else { length(&path.steps) };
-            ((overflow * 1e3) as u32, delay + Metric(tolls as u32), id)
-        };
-        let open = |&(&id, path): &(&PathId, &Path)| {
+    /// The paths that new flows may take, which always include the vector's, each with its tunnels' present loads.
+    fn open_paths(&self, node: &Node<'_>, flows: &[Flow]) -> Vec<(PathId, Vec<Hop>)> {
+        let is_open = |&(&id, path): &(&PathId, &Path)| {
             // The size of a new flow's packets is unknown, so it avoids a detour that drops large ones.
             let whole = path.hops.iter().all(|hop| hop.fits.is_none());
             let copies_vector =
@@ -120,7 +124,32 @@ impl Route {
             id == PathId::VECTOR
                 || whole && !copies_vector && node.now - path.used < self.kept_unused(node, path)
         };
-        let mut costs: Vec<_> = self.paths.iter().filter(open).map(cost).collect();
+        let open = self.paths.iter().filter(is_open);
+        open.map(|(&id, path)| (id, self.hops_with(path, flows, 0.0).collect())).collect()
+    }
+
+    /// Ranks the `open` paths for a new flow of this priority and rate. Each comes with whether that flow would overflow it.
+    fn cheapest_first(
+        &self,
+        node: &Node<'_>,
+        open: &[(PathId, Vec<Hop>)],
+        priority: Priority,
+        rate: Rate,
+    ) -> Vec<(PathId, bool)> {
+        let cost = |(id, hops): &(PathId, Vec<Hop>)| {
+            let (steps, mut overflow, mut tolls) = (&self.paths[id].steps, 0.0, 0.0);
+            for hop in hops.iter().map(|hop| Hop { firm: hop.firm + rate - hop.yields.to(priority), ..*hop })
+            {
+                overflow += (hop.fullness() - OVERFLOWING).max(0.0);
+                tolls += toll(&hop, rate);
+            }
+            if self.faults.closes(*id, steps) {
+                overflow = f64::INFINITY;
+            }
+            let delay = if steps.is_empty() { node.vector.metric(self.dest) } else { length(steps) };
+            ((overflow * 1e3) as u32, delay + Metric(tolls as u32), *id)
+        };
+        let mut costs = Vec::from_iter(open.iter().map(cost));
         costs.sort_unstable();
         costs.into_iter().map(|(overflow, _, id)| (id, overflow > 0)).collect()
     }

@@ -144,9 +144,9 @@ impl Route {
         }
         if self.calls.is_some_and(|calls| node.now - calls.ended < FADING)
             && let Some(rate) = self.call_rate()
-            && is_slow(node, self.newborn)
+            && is_slow(node, self.newborn())
         {
-            let (dest, path) = (self.dest, self.newborn);
+            let (dest, path) = (self.dest, self.newborn());
             let call = Flow {
                 dest,
                 id: NEXT_CALL,

@@ -1,7 +1,7 @@
 //! Takes flows off a path that has been found dark, and keeps them off until it is shown to work again.
 //!
-//! Receipts do not say which tunnel is at fault, so at first all on the path are *suspects*, and the flows take the
-//! path that has the fewest. Then [`PathTest`]s try the dark path and the shortest way round each suspect, in turn. A
+//! Receipts do not say which tunnel is at fault, so at first all on the path are *suspects*, with the relays between them.
+//! The flows take the path that has the fewest. Then [`PathTest`]s try the dark path and the shortest way round each suspect, in turn. A
 //! test that passes clears its tunnels, and the route's ordinary reviews bring the flows back as their hold allows.
 
 use std::collections::BTreeSet;
@@ -142,8 +142,11 @@ impl Route {
         };
         let faults: Vec<_> = self.faults.known.iter().filter(bears).collect();
         let (graph, reports) = (cx.graph(node, FRESH_MAP), &cx.probes.reports);
-        let suspicions =
-            |step: &Step| faults.iter().filter(|it| it.suspects.contains(&step.tunnel)).count() as u32;
+        let relays = Vec::from_iter(faults.iter().flat_map(|it| it.suspect_relays()));
+        let suspicions = |step: &Step| {
+            let tunnels = faults.iter().filter(|it| it.suspects.contains(&step.tunnel)).count() as u32;
+            tunnels + u32::from(relays.contains(&step.tunnel.owner))
+        };
         let cost = |step: &Step| {
             reports.get(step.tunnel).map_or(step.cost, |hop| hop.cost + Metric(FULL.0 * u32::from(hop.full)))
         };

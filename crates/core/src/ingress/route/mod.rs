@@ -11,7 +11,6 @@ mod restart;
 mod vouch;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU64;
 
 pub(super) use self::birth::FEW_FLOWS;
 pub(super) use self::calls::NEXT_CALL;
@@ -32,7 +31,8 @@ use crate::owner::{FILL, has_jumped};
 use crate::vector::spans_last_resort;
 use crate::wire::{Elasticity, Hop, Purpose};
 use crate::{
-    Cause, DetourView, Detours, Event, Flow, FlowId, FlowKind, Metric, NodeId, PathId, Rate, Span, Time,
+    Births, ByPriority, Cause, DetourView, Detours, Event, Flow, FlowId, FlowKind, Metric, NodeId, PathId,
+    Rate, Span, Time,
 };
 
 /// The most paths that a route may have besides the vector's. Each one costs regular probes.
@@ -119,7 +119,7 @@ pub(super) struct Path {
     /// The report that one of its tunnels has become a last resort, while the vector may yet find a way round that.
     drained: Option<Box<Drained>>,
     /// See [`quota`].
-    quota: Option<NonZeroU64>,
+    quotas: Option<ByPriority<u64>>,
     /// Set for a detour that only copies the vector's path, until this time. See [`Route::must_pin`].
     pinned_until: Option<Time>,
 }
@@ -130,14 +130,9 @@ pub(super) struct Route {
     pub paths: BTreeMap<PathId, Path>,
     /// The path that each moved flow is on, and until when it is to stay there.
     moved: BTreeMap<FlowId, (PathId, Time)>,
-    /// The path on which new flows start.
-    newborn: PathId,
+    births: ByPriority<Births>,
     /// As in [`Detours::refuges`].
     refuges: Vec<(FlowKind, PathId)>,
-    /// As in [`Detours::quotas`].
-    quotas: Vec<(PathId, Option<NonZeroU64>)>,
-    /// As in [`Detours::expected`].
-    expected: u64,
     hold: Hold,
     absence: Absence,
     calls: Option<Calls>,
@@ -165,10 +160,8 @@ impl Route {
             dest,
             paths,
             moved: BTreeMap::new(),
-            newborn: PathId::VECTOR,
+            births: ByPriority::default(),
             refuges: Vec::new(),
-            quotas: Vec::new(),
-            expected: 0,
             hold: Hold::default(),
             absence: Absence::default(),
             calls: None,
@@ -429,11 +422,9 @@ impl Route {
         let detours = (self.has_detours() || test.is_some() || protection.is_some()).then(|| Detours {
             paths: self.detours().map(|(id, path)| (id, links(&path.steps))).collect(),
             moved: self.moved.iter().map(|(&flow, &(path, _))| (flow, path)).collect(),
-            newborn: self.newborn,
+            births: self.births.clone(),
             refuges: self.refuges.clone(),
-            quotas: self.quotas.clone(),
-            metered: self.paths.iter().filter_map(|(&id, path)| Some((id, path.quota?))).collect(),
-            expected: self.expected,
+            metered: self.paths.iter().filter_map(|(&id, path)| path.quotas.map(|_| id)).collect(),
             test,
             protection,
         });

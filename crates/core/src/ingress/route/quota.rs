@@ -3,17 +3,19 @@
 //! The choice of a path for new flows rests on loads that are half a second old. Flows that are over by then would
 //! all go one way, and then all the other. So the forwarding plane counts what the route sends on a path as it
 //! happens, and starts new flows on the next best while that is over the quota. No running flow is held to it.
+//!
+//! Each priority has its own quota, which is higher by the load that [makes way](crate::wire::Yield) for it. All are
+//! compared with the same total, so a rise of a higher priority turns away the new flows of the lower ones.
 
-use std::num::NonZeroU64;
-
-use super::birth::running_rate;
+use super::birth::FlowSizes;
 use super::{Path, Route, carried};
 use crate::node::Node;
-use crate::owner::room::FULL;
+use crate::owner::room::{FULL, OVERFLOWING};
 use crate::wire::Hop;
-use crate::{Flow, PathId, Rate};
+use crate::{ByPriority, Flow, PathId, Priority, Rate};
 
-/// So many flows may start before an excess shows, and a quota leaves room for them below [`FULL`].
+/// So many flows may start before an excess shows, and a quota leaves room for them below [`OVERFLOWING`]. It leaves
+/// room for the first below [`FULL`], so that no running flow is shed for it.
 const OVERSHOOT: f64 = 2.0;
 /// However large the flows are, a quota admits one that fills a tunnel this far, as the promise of Locality asks.
 const LEAST_FILL: f64 = 0.8;
@@ -24,25 +26,26 @@ const LEAST_SHARE: f64 = 0.25;
 const STEP: u64 = 32;
 
 /// The most that a route which sends `own` into the tunnel should send before it starts another flow there.
-/// That flow has the `expected` rate, and those that run have the `typical` one.
-fn quota_on(hop: &Hop, own: Rate, (typical, expected): (Rate, Rate)) -> Rate {
+fn quota_on(hop: &Hop, own: Rate, priority: Priority, FlowSizes { running, expected }: FlowSizes) -> Rate {
     let own = own.min(hop.firm);
-    let room =
-        (FULL * hop.capacity - OVERSHOOT * typical).max(LEAST_FILL * hop.capacity - expected) - hop.firm;
+    let most = (FULL * hop.capacity - running)
+        .min(OVERFLOWING * hop.capacity - OVERSHOOT * running)
+        .max(LEAST_FILL * hop.capacity - expected);
+    let room = most - hop.firm + hop.yields.to(priority);
     own + room * (1.0 - (hop.firm - own) / hop.capacity).max(LEAST_SHARE)
 }
 
 impl Path {
     /// Whether the path has a quota that its last probe could not renew.
     pub(super) fn has_old_quota(&self) -> bool {
-        self.quota.is_some() && !self.hops.iter().any(|hop| hop.measured)
+        self.quotas.is_some() && !self.hops.iter().any(|hop| hop.measured)
     }
 }
 
 impl Route {
     /// Whether the quotas of the route's paths leave room for this `total` rate.
     pub(super) fn quotas_hold(&self, total: Rate) -> bool {
-        let quota = |path: &Path| path.quota.map_or(Rate::INFINITY, |quota| quota.get() as Rate);
+        let quota = |path: &Path| path.quotas.map_or(Rate::INFINITY, |it| it.low as Rate);
         self.has_detours() && self.paths.values().map(quota).sum::<Rate>() > total
     }
 
@@ -61,20 +64,24 @@ impl Route {
 
     /// Sets the path's quota by the reports that its probe has just brought.
     pub(super) fn review_quota(&mut self, node: &mut Node<'_>, id: PathId, flows: &[Flow]) {
-        let Some(Path { hops, quota: old, .. }) = self.paths.get(&id) else { return };
+        let Some(Path { hops, quotas: old, .. }) = self.paths.get(&id) else { return };
         // A report may leave out a tunnel that is under half full, as it is between two bursts of calls.
         if self.calls.is_some() && hops.iter().all(|hop| hop.capacity == 0.0) {
             return;
         }
-        let quota = is_limited(hops).then(|| {
+        let quotas = is_limited(hops).then(|| {
             let own = self.sent_on(node, id, flows);
-            let sizes = (running_rate(node, flows), self.expected_rate(node, flows));
-            let quotas = hops.iter().filter(|hop| hop.measured).map(|hop| quota_on(hop, own, sizes));
-            NonZeroU64::new(quotas.fold(Rate::INFINITY, Rate::min) as u64).unwrap_or(NonZeroU64::MIN)
+            ByPriority::from_fn(|priority| {
+                let (sizes, measured) =
+                    (self.flow_sizes(node, flows, priority), hops.iter().filter(|hop| hop.measured));
+                let quota = measured
+                    .map(|hop| quota_on(hop, own, priority, sizes))
+                    .fold(Rate::INFINITY, Rate::min) as u64;
+                let old = old.map(|old| old[priority]);
+                old.filter(|old| old.abs_diff(quota) <= old / STEP).unwrap_or(quota.max(1))
+            })
         });
-        if old.zip(quota).is_none_or(|(old, new)| old.get().abs_diff(new.get()) > old.get() / STEP) {
-            self.paths.entry(id).and_modify(|path| path.quota = quota);
-        }
+        self.paths.entry(id).and_modify(|path| path.quotas = quotas);
     }
 }
 

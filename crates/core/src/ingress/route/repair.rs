@@ -227,9 +227,9 @@ impl Route {
 
     /// The path on which new flows start. It is empty if it is unknown.
     pub fn newborn_path(&self, node: &Node<'_>) -> &[Step] {
-        let steps = self.paths.get(&self.newborn).map_or(&[][..], |path| &path.steps);
+        let steps = self.paths.get(&self.newborn()).map_or(&[][..], |path| &path.steps);
         let link = steps.first().map(|step| step.tunnel.link);
-        if self.newborn != PathId::VECTOR || link == node.vector.table.next_hop(self.dest) {
+        if self.newborn() != PathId::VECTOR || link == node.vector.table.next_hop(self.dest) {
             steps
         } else {
             &[]
