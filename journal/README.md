@@ -115,6 +115,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Changing and questioning a running daemon](operating.md)
 - [Import circles, and where rival laws live](layout.md)
 - [Declared ranges, and guards that no node can lift (bugs 1147 and 1148)](declared-ranges.md)
+- [Clients measure their exits (bug 1150), and a standby yields a floating address (bug 1154)](measured-exits.md)
 - [The host behind one door](host-door.md)
 - [Right defaults: the MTU, TCP's segment size, the inventory and a full connection table](right-defaults.md)
 - [The seal](seal.md)

@@ -11,7 +11,7 @@ To let only the right machine withdraw, records carried a token and a list of wi
 |---|---|---|
 | A range is one more wanted prefix of `Routes` | a class of its own | The seal, the pieces around a host's own networks and the bypass of tunnels then needed no change. |
 | A lost prefix in a range has no route, and the daemon answers its senders after 10 s | its own `unreachable` route, as before | A dead site would bring the routes back just when the machine is busy, and a boot would add one for each saved prefix. The cost is that `ip route get` shows the device, and that errors are limited to 100 a second. |
-| The record keeps its digest of lost networks | no digest | `neap why`, `neap routes` and the SLA tell a lost network from a withdrawn one by it, and 0.4.1 keeps its guards by it. A node with `announce_table` says that it may have lost anything. |
+| The record keeps its digest of lost networks | no digest | `neap why`, `neap routes` and the SLA tell a lost network from a withdrawn one by it, and 0.4.1 keeps its guards by it. |
 | `neap fleet` does not merge neighbouring networks | the shortest list | Removing one network would leave a guard with a prefix that the operator never wrote. |
 | A derived range leaves out what holds an endpoint, and a written one is refused | refuse both | A site whose nodes call each other on its announced LAN is an ordinary inventory. |
 | Blocks of 16 hosts stay | delete them | The smallest configuration has no ranges, and a thousand such daemons still need them. |

@@ -75,7 +75,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let (kernel_thread, take_over) = KernelThread::new(
         file,
         settings,
-        kernel::Tun { index: device.index()?, file: Arc::new(device.as_fd().try_clone_to_owned()?.into()) },
+        device.index()?,
         inbox.clone(),
         store.clone(),
         &state,

@@ -228,9 +228,15 @@ mod tests {
 
     #[test]
     fn every_value_in_a_later_releases_file_outlasts_the_migration() {
+        /// These were for mechanisms that are gone.
+        const RETIRED: &str = "token machine own withdrawn lost long_lost served_marks carried_by_marks clients_tables \
+                               screened doubted sharing_tables";
         fn is_within(old: &Value, new: &Value) -> bool {
+            let is_retired = |key: &str| RETIRED.split(' ').any(|it| it == key);
             match old {
-                Value::Object(keys) => keys.iter().all(|(key, value)| is_within(value, &new[key])),
+                Value::Object(keys) => {
+                    keys.iter().all(|(key, value)| is_retired(key) || is_within(value, &new[key]))
+                }
                 value => value == new,
             }
         }

@@ -1,4 +1,5 @@
-//! What `neap check` says of the host that it runs on: the things there that look as if they passed an exit by, and do not.
+//! What `neap check` says of the host that it runs on: the things there that look as if they passed an exit by, and do not,
+//! and the ways out of an exit that only its clients can judge.
 
 use std::io;
 
@@ -16,6 +17,18 @@ const REMEDY: &str = "give them the mark 79, or list their destinations in `prot
 
 /// It changes nothing, and needs no privileges but to see WireGuard's peers.
 pub fn advice(config: &Config) -> io::Result<Vec<String>> {
+    Ok(for_client(config)?.into_iter().chain(for_exit(config)?).collect())
+}
+
+fn for_exit(config: &Config) -> io::Result<Option<String>> {
+    let is_unchecked = config.exit_check.is_empty() && config.announce.iter().copied().any(is_default);
+    let has_several = is_unchecked && rules::lookups(&mut Netlink::open(0)?, config, |_| false)?.len() > 1;
+    Ok(has_several.then(|| {
+        "this exit stays announced while any of its tables has a default route; give its clients an `exit_check`".into()
+    }))
+}
+
+fn for_client(config: &Config) -> io::Result<Vec<String>> {
     let exits = Vec::from_iter(config.filter.accept.iter().flatten().copied().filter(|&it| is_default(it)));
     if exits.is_empty() {
         return Ok(Vec::new());

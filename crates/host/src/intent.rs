@@ -1,7 +1,6 @@
 //! What goes down to the host, and what comes back up.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::net::{IpAddr, SocketAddrV6};
 use std::sync::Arc;
 
@@ -42,13 +41,6 @@ pub struct Peers {
     pub reached: Vec<(IpAddr, IpAddr)>,
     /// The neighbours on `interface` peers.
     pub far_ends: Vec<SocketAddrV6>,
-}
-
-/// The daemon's TUN device.
-#[derive(Clone)]
-pub struct Tun {
-    pub index: u32,
-    pub file: Arc<File>,
 }
 
 /// What an earlier run saved.

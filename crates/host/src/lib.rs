@@ -20,6 +20,7 @@ mod dump;
 mod egress;
 mod exit;
 mod fence;
+mod full_table;
 mod hairpin;
 pub mod ingress_block;
 mod intent;
@@ -51,7 +52,7 @@ mod ways;
 
 pub use advice::advice;
 pub use egress::{Egress, Egresses};
-pub use intent::{Facts, Faults, Host, Inheritance, Intent, Occasion, Peers, Shared, Tun};
+pub use intent::{Facts, Faults, Host, Inheritance, Intent, Occasion, Peers, Shared};
 pub use interfaces::{Interface, rename_former_device};
 pub use leftovers::lift;
 pub use lookup::diversion;

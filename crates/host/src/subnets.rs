@@ -3,14 +3,6 @@
 //! One in `announce` is suspended while the host has lost its [way](super::ways) there. `announce_table` lists more.
 //! The kernel's tables are read every few seconds, and its notices only make that sooner.
 
-mod client_marks;
-mod full_table;
-mod probes;
-mod trial;
-mod usage;
-mod ways_out;
-mod witnesses;
-
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -22,16 +14,13 @@ use neap_packet::{Filter, is_default};
 use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
-use self::client_marks::ClientMarks;
-use self::ways_out::Asker;
+use super::full_table;
 use super::interfaces::Interfaces;
 use super::mirror::{GONE_AFTER_DUMPS, LOCAL_TABLE, Mirror, Route};
 use super::netlink::{Netlink, family};
-use super::nftables::Writer;
 use super::prefix::outwards;
-use super::routes::Routes;
-use super::rules::{self, Lookups};
 use super::ways::{Found, Ways};
+use super::{rules, settings};
 use crate::memory::Memory;
 
 /// Every change goes to every node, so a table that churns is reviewed no more often than this.
@@ -43,6 +32,9 @@ const REST_PER_READ: u64 = 30;
 const CHECK_EVERY: Span = Span::secs(5);
 /// But such a read waits for this many times the processor time that the last one took.
 const REST_PER_CHECK: u64 = 300;
+
+/// The index of `lo` in every namespace.
+const LOOPBACK: u32 = 1;
 
 /// Which of the host's routes matter.
 #[derive(Default, PartialEq)]
@@ -75,6 +67,8 @@ impl Scope {
     /// The networks that the route leads to, or to a part of. The host's own address is no way to its LAN.
     fn reached_by(&self, route: &Route) -> Vec<IpNet> {
         match route.table {
+            // A transparent proxy has such a route, and needs a way out of its own.
+            _ if is_default(route.prefix) && route.interface == Some(LOOPBACK) => Vec::new(),
             table if is_default(route.prefix) => {
                 let exits = self.exits.iter().filter(|_| self.exit_tables.contains(&table));
                 exits.copied().filter(|&it| family(it) == family(route.prefix)).collect()
@@ -106,7 +100,6 @@ pub struct Subnets {
     scope: Scope,
     mirror: Mirror,
     ways: Ways,
-    pub client_marks: ClientMarks,
     /// What is announced from `announce_table`, and what is there without a carrier.
     listed: BTreeSet<IpNet>,
     dead: BTreeSet<IpNet>,
@@ -129,17 +122,11 @@ pub struct Subnets {
 
 impl Subnets {
     pub fn recall(memory: &Memory) -> Self {
-        Self {
-            ways: Ways::recall(memory),
-            listed: memory.listed.clone(),
-            client_marks: ClientMarks::recall(memory),
-            ..Self::default()
-        }
+        Self { ways: Ways::recall(memory), listed: memory.listed.clone(), ..Self::default() }
     }
 
     pub fn remember(&self, memory: &mut Memory) {
         self.ways.remember(memory);
-        self.client_marks.remember(memory);
         memory.listed.clone_from(&self.listed);
     }
 
@@ -195,11 +182,10 @@ impl Subnets {
     pub fn refresh(
         &mut self,
         now: Time,
-        (netlink, nftables): (&mut Netlink, &mut Writer),
+        netlink: &mut Netlink,
         config: &Config,
         interfaces: &Interfaces,
         device: u32,
-        overlay: &Routes,
     ) -> io::Result<()> {
         let exempt = |it: &IpNet| {
             let is_own = config.addresses.iter().any(|own| *it == own.addr().into());
@@ -208,11 +194,11 @@ impl Subnets {
         let (exits, announce): (Vec<_>, Vec<_>) =
             config.announce.iter().filter(|it| !exempt(it)).partition(|&&it| is_default(it));
         let is_own = |source| interfaces.local_addresses().any(|it| source == IpNet::from(it));
-        let lookups =
-            if exits.is_empty() { Lookups::default() } else { rules::lookups(netlink, config, is_own)? };
+        let exit_tables =
+            if exits.is_empty() { BTreeSet::new() } else { rules::lookups(netlink, config, is_own)? };
         let scope = Scope {
             announce: announce.into_iter().collect(),
-            exit_tables: lookups.tables.clone(),
+            exit_tables,
             exits,
             announce_table: config.announce_table,
             filter: config.announce_table.map(|_| config.filter.clone()).unwrap_or_default(),
@@ -229,9 +215,6 @@ impl Subnets {
         self.next_check = self.next_check.min(self.mirror.next_expiry());
         (self.changed, self.next_review) = (false, now + REVIEW_EVERY);
 
-        let networks = Vec::from_iter(self.networks());
-        self.client_marks.follow(&config.device, !self.scope.exits.is_empty(), &lookups.marks, &networks);
-
         // Another daemon may copy our routes into a table, and announcing those would draw traffic into a hole.
         let place = |route: &Route| (route.table, route.prefix, route.metric);
         let copies = self.mirror.routes().filter(|it| it.0.interface == Some(device));
@@ -239,29 +222,6 @@ impl Subnets {
         let routes = self.mirror.routes().filter(|it| !copies.contains(&place(it.0)));
         let works = |route: &Route| route.interface.is_none_or(|index| interfaces.is_running(index));
         let routes = Vec::from_iter(routes.map(|(route, alive)| (*route, alive && works(route))));
-        let mut asker =
-            Asker { netlink, device: (device, &config.device), lookups: &lookups, routes: overlay };
-        let mut taken = [None, None];
-        for &exit in &self.scope.exits {
-            let tables = |is_working: bool| {
-                let routes = routes.iter().filter(|it| it.1 == is_working && is_default(it.0.prefix));
-                BTreeSet::from_iter(
-                    routes.filter(|it| family(it.0.prefix) == family(exit)).map(|it| it.0.table),
-                )
-            };
-            let working = tables(true);
-            let dead = &tables(false) - &working;
-            if let Some(tables) = self.client_marks.tables(now, exit, (&working, &dead), &mut asker, nftables)
-            {
-                taken[usize::from(exit.addr().is_ipv6())].get_or_insert_with(BTreeSet::new).extend(tables);
-            }
-        }
-        let is_taken = |route: &Route| {
-            let tables = taken[usize::from(route.prefix.addr().is_ipv6())].as_ref();
-            !is_default(route.prefix) || tables.is_none_or(|it| it.contains(&route.table))
-        };
-        let routes: Vec<_> =
-            routes.into_iter().map(|(route, works)| (route, works && is_taken(&route))).collect();
         self.relied_on = routes.iter().filter(|it| it.1).filter_map(|it| it.0.interface).collect();
         self.served = config.announce_via_default.iter().copied().filter(|&it| !is_default(it)).collect();
         let is_way_out = |route: &Route| {
@@ -275,7 +235,7 @@ impl Subnets {
         };
         let by_full_table: Vec<_> = self.scope.exits.iter().copied().filter(has_full_table).collect();
         // No notice tells of the end of such a table, so it is looked for at every chance.
-        self.changed = !by_full_table.is_empty() || self.client_marks.is_waiting();
+        self.changed = !by_full_table.is_empty();
         self.review_announce(&routes, &by_full_table, interfaces);
         self.review_table(&routes, config);
         self.find_stranded(&routes);
@@ -371,8 +331,9 @@ impl Subnets {
         self.ways.suspended.iter().chain(&self.dead).copied().collect()
     }
 
-    pub fn wayless(&self) -> BTreeSet<IpNet> {
-        self.ways.wayless.clone()
+    pub fn wayless(&self, config: &Config) -> BTreeSet<IpNet> {
+        let is_dead_end = |it: &IpNet| !settings::forwards(&config.device, it.addr().is_ipv4());
+        self.ways.wayless.iter().copied().chain(self.ways.addresses_elsewhere().filter(is_dead_end)).collect()
     }
 
     /// What the node announces. `config` is that of the last refresh.
@@ -380,10 +341,10 @@ impl Subnets {
         let configured = config.announce.iter().filter(|it| !self.ways.suspended.contains(it));
         let mut record = config.record_with(configured.chain(&self.listed).copied());
         let (roles, mut lost) = (record.roles.get_or_insert_default(), PrefixDigest::default());
-        lost.extend(self.ways.suspended.iter().copied());
-        // Nothing tells whether a route has left a table because its network is lost.
-        roles.suspended = config.announce_table.is_some() || !self.ways.suspended.is_empty();
-        roles.lost = Some(lost).filter(|_| roles.suspended && config.announce_table.is_none());
+        lost.extend(self.suspended());
+        roles.has_table = config.announce_table.is_some();
+        roles.suspended = roles.has_table || lost != PrefixDigest::default();
+        roles.lost = roles.suspended.then_some(lost);
         record
     }
 }

@@ -74,6 +74,12 @@ impl Ways {
         served
     }
 
+    /// The single addresses that the host has a route to, and has never had itself.
+    pub fn addresses_elsewhere(&self) -> impl Iterator<Item = IpNet> {
+        let single = self.best.keys().copied().filter(|it| it.prefix_len() == it.max_prefix_len());
+        single.filter(|it| !self.held.contains(it) && !self.suspended.contains(it))
+    }
+
     fn learn(&mut self, network: IpNet, found: &Found) {
         let routes = || found.routes.iter().map(|it| &it.0);
         let wider = routes().filter(|route| is_wider(route, network));

@@ -188,7 +188,11 @@ impl Node {
                 // The count begins anew when the seal is written again.
                 let count = facts.faults.seal_drops;
                 self.records.add_seal_drops(count.checked_sub(self.host.faults.seal_drops).unwrap_or(count));
+                let has_new_ways = facts.faults.wayless != self.host.faults.wayless;
                 self.host.update(*facts);
+                if has_new_ways {
+                    self.announce_roles(now);
+                }
             }
             Input::UnreadSince(since) => self.cx.router.set_unread_since(since),
             Input::Saved => self.cx.out.is_saving = false,
@@ -350,7 +354,7 @@ impl Node {
     }
 
     fn announce_roles(&mut self, now: Time) {
-        self.announce(now, self.cx.router.record(self.cx.config.id).cloned().unwrap_or_default());
+        self.announce(now, self.prefixes.offered().clone());
     }
 
     fn stop(&mut self, now: Time) {

@@ -14,6 +14,7 @@
 
 mod conflicts;
 mod entry;
+mod exits;
 mod guards;
 mod recall;
 mod remembered;
@@ -68,6 +69,8 @@ pub struct Directory {
     drained: BTreeSet<NodeId>,
     /// Those of them that are only stopping.
     stopping: BTreeSet<NodeId>,
+    /// See [`Self::set_failing_exits`].
+    failing_exits: [BTreeSet<NodeId>; 2],
     /// When each of a node's drains began, of itself or of its tunnels, and how many the new records have.
     drains_since: BTreeMap<NodeId, Vec<Time>>,
     drain_counts: BTreeMap<NodeId, usize>,
@@ -112,6 +115,7 @@ impl Directory {
             claims: 0,
             drained: BTreeSet::new(),
             stopping: BTreeSet::new(),
+            failing_exits: Default::default(),
             drains_since: BTreeMap::new(),
             drain_counts: BTreeMap::new(),
             entries: HashMap::default(),
@@ -196,6 +200,11 @@ impl Directory {
 
     pub fn has_record(&self, node: NodeId) -> bool {
         self.nodes.contains_key(&node)
+    }
+
+    /// The nodes on whose account the prefix is the overlay's.
+    pub fn claimants(&self, prefix: IpNet) -> impl Iterator<Item = NodeId> {
+        self.entries.get(&prefix).into_iter().flat_map(|entry| entry.claimants())
     }
 
     /// Whether more than one node may serve the prefix.
@@ -346,15 +355,6 @@ impl Directory {
         }
     }
 
-    /// Drops all that is known of a node. The host keeps its guards, which are then on nobody's account.
-    pub fn retire(&mut self, node: NodeId) {
-        let guards = self.guards.remove(&node).unwrap_or_default();
-        self.set_record(node, None, |_| true);
-        for prefix in guards.all().filter(|&it| !self.table.is_in_range(it)) {
-            self.entries.entry(prefix).or_default().orphaned = true;
-        }
-    }
-
     fn merge_guards(&mut self, node: NodeId) {
         let mut idle = self.withheld(node).to_vec();
         idle.sort_unstable();
@@ -498,7 +498,13 @@ impl Directory {
             let away =
                 entry.awaited(now, metric).filter(|&node| is_exit && !self.recall.has_given_up(now, node));
             let restarting = away.or(entry.chosen.filter(|node| is_exit && self.stopping.contains(node)));
-            let metric = |node| if Some(node) == away { RESTARTING } else { metric(node) };
+            let failing = is_exit.then(|| self.failing_exits[usize::from(prefix.addr().is_ipv6())].clone());
+            let fails = |node| failing.as_ref().is_some_and(|it| it.contains(&node));
+            let metric = |node| match metric(node) {
+                _ if Some(node) == away => RESTARTING,
+                metric if metric < RESTARTING && fails(node) => metric + DARK,
+                metric => metric,
+            };
             if let Some(node) = restarting {
                 entry.resume(now, node);
             }

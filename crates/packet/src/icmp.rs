@@ -5,9 +5,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use crate::filter::is_routable;
 use crate::ip::{IpPacket, IpView, Transport, Turned, V4_HEADER, V6_HEADER, checksum};
 
-const ICMP: u8 = 1;
+pub(crate) const ICMP: u8 = 1;
 const IGMP: u8 = 2;
-const ICMP_V6: u8 = 58;
+pub(crate) const ICMP_V6: u8 = 58;
 const ICMP_HEADER: usize = 8;
 const TTL: u8 = 64;
 /// The source of errors from a node that has no IPv4 address (RFC 7600, section 4.8).

@@ -68,7 +68,7 @@ pub use stranded::Stranded;
 pub use switch::{Switch, legacy};
 pub use tenant::{Denial, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, UNFORWARDED_HOP_LIMIT};
 pub use traffic::{
-    Arrived, Connections, FORGET_AFTER, Placement, Recorder, RefusedFlows, SavedAnycast, Traffic,
-    TrafficTotals,
+    Arrived, Connections, ExitProbe, ExitProbes, FORGET_AFTER, Placement, Recorder, RefusedFlows,
+    SavedAnycast, Traffic, TrafficTotals,
 };
 pub use view::View;

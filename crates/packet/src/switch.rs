@@ -6,6 +6,7 @@
 
 mod anycast;
 mod egress;
+mod exit_probes;
 mod hop;
 mod ingress;
 pub mod legacy;

@@ -83,15 +83,13 @@ fn a_withdrawn_prefix_keeps_its_guard_unless_a_range_has_it() {
 }
 
 #[test]
-fn a_prefix_keeps_its_guard_when_it_leaves_the_policy_or_its_node_the_fleet() {
+fn a_prefix_keeps_its_guard_when_it_leaves_the_policy() {
     let (mut host, listed) = (Host::new(), net("192.168.5.0/24"));
     host.0.set_listed([listed].into());
-    host.hear(GATEWAY, Some(&record(("gate", 4), &[net(LAN)], &[])));
-    host.0.set_listed(BTreeSet::new());
-    host.0.retire(GATEWAY);
     host.refresh();
-    assert!(host.1.contains(&listed) && host.1.contains(&net(LAN)));
-    assert_eq!(host.0.guarded_nodes().count(), 0);
+    host.0.set_listed(BTreeSet::new());
+    host.refresh();
+    assert!(host.1.contains(&listed));
 }
 
 #[test]

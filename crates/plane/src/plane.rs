@@ -12,8 +12,8 @@ use arc_swap::ArcSwap;
 use neap_api::control::{KernelRelay, XdpStatus};
 use neap_config::Config;
 use neap_core::{LinkId, OVERRUN_TOLD_FOR, Span, Time};
-use neap_packet::Traffic;
 use neap_packet::path::{LISTENING, Path, SPARES};
+use neap_packet::{ExitProbe, Traffic};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use crate::backend::{Control, Received};
@@ -121,6 +121,12 @@ impl Plane {
         self.io.send(link, datagram, tos, path)?;
         self.control_sent.add(1, datagram.len() + path.headers());
         Ok(())
+    }
+
+    /// Has a forwarding thread send the probe, from this address.
+    pub fn probe_exit(&self, now: Time, probe: ExitProbe, source: IpAddr) {
+        self.traffic.exit_probes.queue(now, probe, source);
+        self.io.wake();
     }
 
     /// As [`Control::payload`].

@@ -62,6 +62,9 @@ pub struct Announcer {
     /// It serves the prefix only if no other can.
     #[serde(default)]
     pub drained: bool,
+    /// It is an exit through which a target of `exit_check` does not answer.
+    #[serde(default)]
+    pub fails_check: bool,
     pub metric_ms: Option<f64>,
 }
 

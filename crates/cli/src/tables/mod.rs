@@ -314,7 +314,9 @@ pub fn why(why: &Explanation) -> String {
     for other in &why.other_announcers {
         let away = other.metric_ms.map_or("unreachable".into(), |ms| format!("{} away", millis(Some(ms))));
         let drained = if other.drained { ", and drained" } else { "" };
-        opening += &format!("\nSo does {} (id {}), which is {away}{drained}.", Plain(&other.name), other.id);
+        let fails = if other.fails_check { ", and fails `exit_check`" } else { "" };
+        opening +=
+            &format!("\nSo does {} (id {}), which is {away}{drained}{fails}.", Plain(&other.name), other.id);
     }
     let relays = why.alternatives.iter().map(|it| (Plain(&it.neighbour_name), it.relay_delay_ms));
     for (name, ms) in [(Plain("this node"), why.host_delay_ms)].into_iter().chain(relays) {

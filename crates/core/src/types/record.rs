@@ -24,6 +24,12 @@ pub struct Record {
 }
 
 impl Record {
+    /// Those that are [wayless](Self::wayless), and those that the host [translates](Roles::translated).
+    pub fn routeless(&self) -> &[IpNet] {
+        let count = self.roles.map_or(0, |it| usize::from(it.wayless) + usize::from(it.translated));
+        &self.prefixes[self.prefixes.len().saturating_sub(count)..]
+    }
+
     /// See [`Roles::wayless`].
     pub fn wayless(&self) -> &[IpNet] {
         let count = self.roles.map_or(0, |it| it.wayless.into());
@@ -45,10 +51,15 @@ pub struct Roles {
     pub suspended: bool,
     /// Which networks those may be. Without it, any that the record leaves out may be one.
     pub lost: Option<PrefixDigest>,
+    /// Routes may leave its kernel table by a failure. Version 0.4.1 lifts the guards of all that the digest lacks, so the
+    /// digest is then sent where that version does not read it.
+    pub has_table: bool,
     /// The node is drained or stopping, so a prefix that another node announces too should go there.
     pub drained: bool,
     /// How many of the prefixes, from the last backwards, are networks that the node has no known way to deliver to.
     pub wayless: u16,
+    /// How many before those have no route either, but have answered.
+    pub translated: u16,
     /// How many of its tunnels the node has drained. When that falls, senders go back to the gateways that they had left.
     pub drained_tunnels: u8,
     /// It is stopping, and may be back in a moment. A node that has only just been drained does not say so.

@@ -220,6 +220,7 @@ impl RecordPart {
     const TENANTS: u8 = 8;
     const DRAINED_TUNNELS: u8 = 12;
     const WAYLESS: u8 = 13;
+    const LOST: u8 = 14;
 
     /// Adds the record's next part.
     pub(crate) fn append(&mut self, part: Self) {
@@ -244,9 +245,11 @@ impl RecordPart {
             addresses,
             suspended,
             lost,
+            has_table,
             drained,
             drained_tunnels,
             wayless,
+            translated,
             stopping,
             tenants,
         }) = self.roles
@@ -254,12 +257,18 @@ impl RecordPart {
             out.item(Self::ROLES, |out| {
                 out.varint(u32::from(addresses) << 1 | u32::from(suspended));
                 let flags = u8::from(drained) | u8::from(stopping) << 1;
+                let lost = lost.filter(|_| !has_table);
                 out.extend((flags != 0 || lost.is_some()).then_some(flags));
                 out.extend(lost.into_iter().flat_map(|digest| digest.0));
             });
+            if has_table {
+                out.item(Self::LOST, |out| out.extend(lost.into_iter().flat_map(|digest| digest.0)));
+            }
             tenants.into_iter().for_each(|digest| out.item(Self::TENANTS, |out| out.u64(digest)));
-            if wayless > 0 {
-                out.item(Self::WAYLESS, |out| out.varint(wayless));
+            if wayless > 0 || translated > 0 {
+                out.item(Self::WAYLESS, |out| {
+                    [wayless, translated].into_iter().for_each(|it| out.varint(it))
+                });
             }
             if drained_tunnels > 0 {
                 out.item(Self::DRAINED_TUNNELS, |out| out.push(drained_tunnels));
@@ -304,9 +313,11 @@ impl RecordPart {
                 roles.tenants = Some(item.u64()?);
             } else if let (Self::DRAINED_TUNNELS, Some(roles)) = (kind, &mut roles) {
                 roles.drained_tunnels = item.u8()?;
+            } else if let (Self::LOST, Some(roles)) = (kind, &mut roles) {
+                (roles.has_table, roles.lost) = (true, item.array().ok().map(PrefixDigest));
             } else if let (Self::WAYLESS, Some(roles)) = (kind, &mut roles) {
-                roles.wayless = item.varint()?;
-            } else if ![Self::TENANTS, Self::DRAINED_TUNNELS, Self::WAYLESS].contains(&kind)
+                (roles.wayless, roles.translated) = (item.varint()?, item.varint()?);
+            } else if ![Self::TENANTS, Self::DRAINED_TUNNELS, Self::WAYLESS, Self::LOST].contains(&kind)
                 && unknown.len() + item.0.len() + 3 <= Self::MOST_UNKNOWN
             {
                 unknown.item(kind, |out| out.extend_from_slice(item.0));

@@ -536,6 +536,8 @@ fn the_longest_messages_fit_a_segment() {
             drained: true,
             drained_tunnels: u8::MAX,
             wayless: u16::MAX,
+            translated: u16::MAX,
+            has_table: true,
             stopping: true,
             tenants: Some(u64::MAX),
         }),
@@ -653,6 +655,10 @@ fn a_records_roles_follow_its_prefixes_and_other_items_there_are_kept() {
     part.roles.as_mut().unwrap().drained = true;
     let drained = [5, 14, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 2, 5, 1];
     assert_eq!(segment_bytes(&[Message::Record(part.clone())]), drained);
+    let roles = part.roles.as_mut().unwrap();
+    (roles.has_table, roles.lost) = (true, Some(neap_core::PrefixDigest([7; 32])));
+    let bytes = segment_bytes(&[Message::Record(part)]);
+    assert_eq!(bytes[2..], [&drained[2..], &[14, 32], &[7; 32]].concat());
     // Version 0.4.1 has these two items, and gets them through any relay.
     let items = [3, 8, 0, 0, 0, 0, 0, 0, 1, 7, 4, 5, 145, 10, 1, 0, 0];
     let mut found = Vec::new();

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow};
 use neap_config::{Config, Settings};
 use neap_host::{Facts, Intent, Peers, Reconciler};
-pub use neap_host::{Tun, diversion, rename_former_device};
+pub use neap_host::{diversion, rename_former_device};
 use neap_packet::Change;
 use neap_plane::Plane;
 use neap_sys as sys;
@@ -53,7 +53,7 @@ impl KernelThread {
     pub fn new(
         file: &Path,
         settings: Settings,
-        device: Tun,
+        device: u32,
         inbox: Arc<Inbox>,
         store: Arc<Store>,
         state: &State,
@@ -64,9 +64,9 @@ impl KernelThread {
         let inheritance = inheritance(state, &config);
         let reached = inheritance.peers.reached.clone();
         store.update_host(|saved| saved.outline = config.outline());
-        let (take_over, inherited, facts) = TakeOver::begin(config, device.clone(), inheritance, last_run)?;
+        let (take_over, inherited, facts) = TakeOver::begin(config, device, inheritance, last_run)?;
         let thread = Self {
-            shared: Arc::new(Kernel::new(device.index, inherited)?),
+            shared: Arc::new(Kernel::new(device, inherited)?),
             store,
             file: file.to_owned(),
             settings,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 use neap_config::Config;
-use neap_host::{Facts, Inheritance, Reconciler, Tun};
+use neap_host::{Facts, Inheritance, Reconciler};
 
 /// What the keeper had of the last run.
 pub struct LastRun<F> {
@@ -17,7 +17,7 @@ pub struct LastRun<F> {
 
 pub enum TakeOver {
     Done(Box<Reconciler>),
-    PutOff { config: Arc<Config>, device: Tun, inheritance: Box<Inheritance> },
+    PutOff { config: Arc<Config>, device: u32, inheritance: Box<Inheritance> },
 }
 
 fn warn_of_unused_table(facts: &Facts) {
@@ -30,19 +30,19 @@ impl TakeOver {
     /// Also gives what the node starts from: the last run's prefixes, each with whether it was reachable, and the first facts.
     pub fn begin(
         config: Arc<Config>,
-        device: Tun,
+        device: u32,
         inheritance: Inheritance,
         last_run: LastRun<impl FnOnce()>,
     ) -> anyhow::Result<(Self, BTreeMap<IpNet, bool>, Facts)> {
         if let Some(prefixes) = last_run.prefixes
-            && let Some(facts) = Reconciler::glance(config.clone(), &device, &inheritance)?
+            && let Some(facts) = Reconciler::glance(config.clone(), device, &inheritance)?
         {
             // Of two entries for one prefix, the later counts.
             let inherited = inheritance.guards.iter().map(|&it| (it, false)).chain(prefixes).collect();
             return Ok((Self::PutOff { config, device, inheritance: inheritance.into() }, inherited, facts));
         }
         let (reconciler, inherited, facts) =
-            Reconciler::take_over(config, &device, inheritance, last_run.empty_device)?;
+            Reconciler::take_over(config, device, inheritance, last_run.empty_device)?;
         warn_of_unused_table(&facts);
         Ok((Self::Done(reconciler.into()), inherited, facts))
     }
@@ -51,7 +51,7 @@ impl TakeOver {
         match self {
             Self::Done(reconciler) => Ok(*reconciler),
             Self::PutOff { config, device, inheritance } => {
-                let (reconciler, _, facts) = Reconciler::take_over(config, &device, *inheritance, || {})?;
+                let (reconciler, _, facts) = Reconciler::take_over(config, device, *inheritance, || {})?;
                 warn_of_unused_table(&facts);
                 publish(facts);
                 Ok(reconciler)

@@ -9,6 +9,7 @@ mod changing;
 mod claims;
 mod delay;
 mod draining;
+mod exit_checks;
 mod exit_seal;
 mod exit_table;
 mod exits;

@@ -400,3 +400,35 @@ fn a_lan_that_a_long_lost_standby_has_too_is_guarded_when_the_host_loses_it() {
         assert_ne!(world.way(2, host), "default");
     }
 }
+
+#[test]
+fn a_standby_that_has_never_held_a_floating_address_leaves_it_to_the_holder() {
+    const FLOATING: &str = "10.77.0.99";
+    let _together = together();
+    // In the second case the address lies in the hosts' own network, and they forward nothing.
+    for lan in ["10.78.0.1/24", "10.77.0.1/24"] {
+        let world = World::prepared(3, &[(1, 2), (1, 3), (2, 3)], |world| {
+            for node in [2, 3] {
+                world.configure(node, &format!("announce = ['{FLOATING}']"));
+                world.run(
+                    node,
+                    "sysctl -qw net.ipv4.ip_forward=0; ip link add lan up type veth peer name far",
+                );
+                world.run(node, &format!("ip link set far up; ip address add {lan} dev lan"));
+            }
+        });
+        let announcers = || {
+            let announces = |&node: &usize| {
+                world.status(node).unwrap().prefixes.iter().any(|it| it.addr().to_string() == FLOATING)
+            };
+            Vec::from_iter([2, 3].into_iter().filter(announces))
+        };
+        assert_eq!(announcers(), [2, 3], "either may translate it");
+        for holder in [2, 3, 2] {
+            let _ = world.attempt(5 - holder, &format!("ip address delete {FLOATING}/32 dev lan"));
+            world.run(holder, &format!("ip address add {FLOATING}/32 dev lan"));
+            world.until("only the holder announces it", || announcers() == [holder]);
+            world.until("it answers", || world.attempt(1, &format!("ping -c1 -W1 {FLOATING}")).is_ok());
+        }
+    }
+}

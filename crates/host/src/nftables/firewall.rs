@@ -3,15 +3,15 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 
-use netfilter_core::{NLM_F_ACK, NLM_F_DUMP, NlasIterator};
+use netfilter_core::{NLM_F_ACK, NLM_F_DUMP};
 use netlink_packet_netfilter::NetfilterProtoFamily;
 use netlink_packet_netfilter::nftables::{
     ChainMessage, GenMessage, NfTablesMessage as Request, RuleAttribute, RuleMessage, SetAttribute,
-    SetElementList, SetElementMessage, SetMessage,
+    SetMessage,
 };
 use netlink_sys::{Socket, SocketAddr};
 
-use super::channel::{self, Frame, attribute, encode, encode_for};
+use super::channel::{self, Frame, encode, encode_for};
 use super::deed::Deed;
 use super::table::{self, Counts, NAME, Names, Table};
 
@@ -105,17 +105,6 @@ impl Firewall {
         let rules = Request::GetRule(RuleMessage { attributes: vec![RuleAttribute::Table(NAME.into())] });
         self.ask(encode(rules, NLM_F_DUMP), |rule| counts.extend(rule.text(2).zip(rule.count())))?;
         Ok(counts)
-    }
-
-    /// The keys of a set's members.
-    pub(super) fn members(&mut self, set: &str) -> io::Result<Vec<Vec<u8>>> {
-        let attributes = vec![SetElementList::Table(NAME.into()), SetElementList::Set(set.into())];
-        let (request, mut keys) = (Request::GetSetElement(SetElementMessage { attributes }), Vec::new());
-        self.ask(encode(request, NLM_F_DUMP), |it| {
-            let members = NlasIterator::new(it.attribute(3).unwrap_or_default()).map_while(Result::ok);
-            keys.extend(members.filter_map(|it| Some(attribute(attribute(it.value(), 1)?, 1)?.to_vec())));
-        })?;
-        Ok(keys)
     }
 
     fn read_generation(&self) -> io::Result<u32> {

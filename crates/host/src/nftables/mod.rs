@@ -18,7 +18,7 @@ pub use self::deed::Deed;
 pub use self::firewall::inherited_sets;
 pub use self::rule::{
     Field, ORIGINAL, REPLY, Rule, STATUS_CONFIRMED, STATUS_DNAT, STATUS_EXPECTED, STATUS_SEEN_REPLY,
-    STATUS_SNAT, Value, Version,
+    STATUS_SNAT, Version,
 };
 pub use self::set::Set;
 pub use self::table::{Chain, Hook, Table};

@@ -106,12 +106,8 @@ pub enum Field {
     IsWildcard,
     /// `u8`.
     TcpFlags,
-    /// Four bytes in network order.
-    TcpSequence,
     /// 128 bits. It turns connection tracking on.
     CtLabels,
-    /// `u32`, drawn anew for each packet.
-    Random,
 }
 
 /// What a field is compared with. Numbers are in the host's byte order.
@@ -239,9 +235,7 @@ impl Field {
             Self::Ipsec => meta(MetaKey::Secpath),
             Self::IsWildcard => other("socket", &[(1, 2), (2, number)], []),
             Self::TcpFlags => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (13, 1)),
-            Self::TcpSequence => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (4, 4)),
             Self::CtLabels => tracked(libc::NFT_CT_LABELS),
-            Self::Random => other("meta", &[(1, number), (2, libc::NFT_META_PRANDOM as u32)], []),
         }
     }
 

@@ -22,8 +22,6 @@ enum Part {
     Address(Version),
     Interface,
     Port,
-    Mark,
-    Protocol,
 }
 
 impl Part {
@@ -33,8 +31,6 @@ impl Part {
             Self::Address(version) => version.pick(7, 8),
             Self::Interface => 41,
             Self::Port => 13,
-            Self::Mark => 19,
-            Self::Protocol => 12,
         }
     }
 
@@ -110,22 +106,6 @@ impl Set {
     pub fn flows(name: &str, version: Version, lifetime: Duration, limit: u32) -> Self {
         Self {
             key: vec![Part::Port, Part::Port, Part::Address(version)],
-            ..Self::recent(name, version, lifetime, limit)
-        }
-    }
-
-    /// The same with a key of a port, a mark and an address.
-    pub fn marks(name: &str, version: Version, lifetime: Duration, limit: u32) -> Self {
-        Self {
-            key: vec![Part::Port, Part::Mark, Part::Address(version)],
-            ..Self::recent(name, version, lifetime, limit)
-        }
-    }
-
-    /// The same with a key of a protocol, a port and two addresses.
-    pub fn calls(name: &str, version: Version, lifetime: Duration, limit: u32) -> Self {
-        Self {
-            key: vec![Part::Protocol, Part::Port, Part::Address(version), Part::Address(version)],
             ..Self::recent(name, version, lifetime, limit)
         }
     }

@@ -76,11 +76,6 @@ impl Writer {
         self.opened().is_some_and(|it| it.has_nat().unwrap_or(true)) || self.legacy_nat.0
     }
 
-    /// The keys of a set's members, or none if it cannot be read.
-    pub fn members(&mut self, set: &str) -> Vec<Vec<u8>> {
-        self.opened().and_then(|it| it.members(set).ok()).unwrap_or_default()
-    }
-
     /// After the first write, only a retry opens it.
     fn opened(&mut self) -> Option<&mut Firewall> {
         if self.parts.is_empty() && self.firewall.is_none() {

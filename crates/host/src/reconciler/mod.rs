@@ -172,10 +172,6 @@ impl Reconciler {
             }
             self.device.await_addresses(now);
         }
-        // A policy comes from afar, and does not say that anyone has mended this host.
-        if new.policy == self.config.policy {
-            self.subnets.client_marks.forget();
-        }
         self.routes.read_shadows(&mut self.requests)?;
         (self.config, self.stale, self.next_sweep) = (new, Stale::ALL, now);
         // The routes, the rules and the seal must fit the host when a reload returns.
@@ -301,14 +297,13 @@ impl Reconciler {
             self.fence.add(now, self.subnets.networks());
             self.subnets.refresh(
                 now,
-                (&mut self.requests, &mut self.nftables),
+                &mut self.requests,
                 &self.config,
                 &self.interfaces,
                 self.device.index,
-                &self.routes,
             )?;
             self.faults.suspended = self.subnets.suspended();
-            self.faults.wayless = self.subnets.wayless();
+            self.faults.wayless = self.subnets.wayless(&self.config);
             self.stale.rules |= self.steering.rules.set_lost(&self.config, &self.faults.suspended);
             (self.stale.host, self.stale.fence) = (true, true);
             self.subnets.remember(&mut self.memory);
@@ -604,10 +599,6 @@ impl Reconciler {
             (
                 &self.steering.wildcards,
                 "beside the exit, a UDP server that is bound to no address answers no caller from outside",
-            ),
-            (
-                &self.subnets.client_marks.table,
-                "this exit stays announced while any rule for a mark has a way out",
             ),
         ];
         self.nftables.write(now, &parts);

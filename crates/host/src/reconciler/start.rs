@@ -15,7 +15,7 @@ use crate::backing::Backing;
 use crate::bypass::Bypass;
 use crate::device::{Device, KNOWN_AFTER};
 use crate::fence::Fence;
-use crate::intent::{Facts, Faults, Host, Inheritance, Occasion, Tun};
+use crate::intent::{Facts, Faults, Host, Inheritance, Occasion};
 use crate::interfaces::{self, Interfaces};
 use crate::leftovers;
 use crate::memory::Memory;
@@ -38,12 +38,11 @@ impl Reconciler {
     /// Also returns the last run's prefixes, each with whether it led into the device, and the first facts.
     pub fn take_over(
         config: Arc<Config>,
-        tun: &Tun,
+        device: u32,
         inheritance: Inheritance,
         empty_former: impl FnOnce(),
     ) -> anyhow::Result<(Self, BTreeMap<IpNet, bool>, Facts)> {
         let (mut requests, mut interfaces) = (Netlink::open(0)?, Interfaces::default());
-        let device = tun.index;
         settings::apply(&config.device);
         let mut notices = open_notices()?;
         let is_whole = interfaces.reload(&mut requests)?;
@@ -51,7 +50,6 @@ impl Reconciler {
         interfaces::readdress(&mut requests, device, &former, &config)?;
         let now = sys::now();
         let mut it = Self::adopt(now, config, requests, interfaces, Device::new(Some(device)), &inheritance)?;
-        it.subnets.client_marks.probes.device = Some(tun.file.clone());
         if it.interfaces.has_former_device(device) {
             it.routes.renew(&mut it.requests)?;
             empty_former();
@@ -76,8 +74,7 @@ impl Reconciler {
     /// and forward while [`Self::take_over`] runs. The last run's routes, rules and seal all stay in force until then.
     ///
     /// Gives nothing if they would not do, as the device or its addresses are new.
-    pub fn glance(config: Arc<Config>, tun: &Tun, inheritance: &Inheritance) -> io::Result<Option<Facts>> {
-        let device = tun.index;
+    pub fn glance(config: Arc<Config>, device: u32, inheritance: &Inheritance) -> io::Result<Option<Facts>> {
         let (now, mut requests, mut interfaces) = (sys::now(), Netlink::open(0)?, Interfaces::default());
         let is_whole = interfaces.reload(&mut requests)?;
         let present = interfaces.addresses(device);
@@ -89,7 +86,6 @@ impl Reconciler {
         }
         let mut it =
             Self::without_routes(now, config, requests, interfaces, Device::new(Some(device)), inheritance)?;
-        it.subnets.client_marks.probes.device = Some(tun.file.clone());
         it.read_host(now)?;
         Ok(Some(Facts { host: Some(it.host), faults: it.faults, ..Facts::default() }))
     }

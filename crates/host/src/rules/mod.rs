@@ -308,22 +308,14 @@ pub fn has_gate(netlink: &mut Netlink) -> bool {
         .any(|it| it.ours && it.priority == 2_140_000_000)
 }
 
-/// What the host's rules may do with what comes out of the overlay.
-#[derive(Default)]
-pub struct Lookups {
-    pub tables: BTreeSet<u32>,
-    /// The sources and the marks that they ask for.
-    pub sources: BTreeSet<IpNet>,
-    pub marks: BTreeSet<Marks>,
-}
-
-/// `is_own` tells the host's addresses. A rule for one of those is for none of the overlay's packets.
+/// The tables in which the host's rules may look for a way to the Internet for what comes out of the overlay. `is_own` tells
+/// the host's addresses, as a rule for one of those is for none of the overlay's packets.
 pub fn lookups(
     netlink: &mut Netlink,
     config: &Config,
     is_own: impl Fn(IpNet) -> bool,
-) -> io::Result<Lookups> {
-    let mut all = Lookups { tables: [MAIN_TABLE].into(), ..Lookups::default() };
+) -> io::Result<BTreeSet<u32>> {
+    let mut tables = BTreeSet::from([MAIN_TABLE]);
     for family in FAMILIES {
         for Found { rule, .. } in dump(netlink, family)?.into_iter().filter(|it| !it.ours) {
             if rule.is_inverted
@@ -331,11 +323,9 @@ pub fn lookups(
             {
                 let is_lookup = rule.longer_than.is_none() && ![0, LOCAL_TABLE].contains(&rule.table);
                 let is_for_all = rule.is_inverted || rule.to.is_none_or(is_default);
-                all.tables.extend(Some(rule.table).filter(|_| is_lookup && is_for_all));
-                all.sources.extend(rule.from);
-                all.marks.extend(Some(rule.marks).filter(|it| it.value != 0));
+                tables.extend(Some(rule.table).filter(|_| is_lookup && is_for_all));
             }
         }
     }
-    Ok(all)
+    Ok(tables)
 }

@@ -235,6 +235,7 @@ impl View<'_> {
             id: node.0,
             name: self.cx.name(node),
             drained: self.cx.router.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained),
+            fails_check: prefix.is_some_and(|it| self.prefixes.directory().is_failing_exit(node, it)),
             metric_ms: millis(self.cx.router.metric(node)),
         };
         let (flows, detours) = (self.flows_by_path(now), self.cx.detour_views(now, dest));

@@ -3,6 +3,8 @@
 mod anycast;
 mod conflicts;
 mod endpoints;
+mod exits;
+mod floating;
 mod forget;
 mod known;
 mod listed;
@@ -21,6 +23,7 @@ use neap_packet::{AWAIT, Change, Directory, Filter, Recollection, Refusal, Stran
 use self::anycast::Anycast;
 use self::conflicts::Conflicts;
 use self::endpoints::Endpoints;
+use self::exits::Exits;
 use self::known::KnownNodes;
 use self::sources::SourceWarnings;
 use crate::context::Context;
@@ -46,6 +49,8 @@ const FIRST_SLICE: usize = 512;
 
 pub struct Prefixes {
     me: NodeId,
+    /// See [`Self::offered`].
+    offered: Record,
     directory: Directory,
     filter: Filter,
     /// Unreachable nodes whose records an operator has set aside, or that are revoked.
@@ -64,6 +69,7 @@ pub struct Prefixes {
     anycast: Anycast,
     conflicts: Conflicts,
     endpoints: Endpoints,
+    exits: Exits,
     source_warnings: SourceWarnings,
     refreshed: Time,
     /// A node with prefixes has been lost or found since the last refresh.
@@ -90,6 +96,7 @@ impl Prefixes {
         directory.set_space(&config.addresses, &config.sealed_ranges());
         Self {
             me: config.id,
+            offered: record.clone(),
             directory,
             filter: config.filter.clone(),
             forgotten: BTreeSet::new(),
@@ -102,6 +109,7 @@ impl Prefixes {
             anycast: Anycast::new(saved.chosen, saved.standbys, saved.anycast),
             conflicts: Conflicts::default(),
             endpoints: Endpoints::new(saved.reached, last_endpoints),
+            exits: Exits::default(),
             source_warnings: SourceWarnings::default(),
             refreshed: Time(0),
             is_urgent: false,
@@ -206,15 +214,6 @@ impl Prefixes {
         let mut guards =
             self.filter.origins.as_ref()?.revoked.iter().filter_map(|&node| self.directory.guards(node));
         Some(&guards.find(|it| it.all().any(|prefix| prefix.contains(&address)))?.name)
-    }
-
-    /// Makes this the node's own record.
-    pub fn announce(&mut self, cx: &mut Context, now: Time, record: Record) {
-        if cx.router.record(self.me) != Some(&record) {
-            self.directory.set_own_record(now, &record);
-            self.conflicts.invalidate();
-            cx.router.set_record(now, record);
-        }
     }
 
     pub fn reconfigure(&mut self, config: &Config) {
@@ -348,7 +347,7 @@ impl Prefixes {
     }
 
     pub fn deadline(&self, cx: &Context) -> Time {
-        self.next_refresh(cx).min(self.next_review)
+        self.next_refresh(cx).min(self.next_review).min(self.exits.deadline())
     }
 
     fn next_refresh(&self, cx: &Context) -> Time {
@@ -371,6 +370,7 @@ impl Prefixes {
         if self.must_list {
             self.guard_by_policy(cx, now);
         }
+        self.exits.tend(cx, now, &mut self.directory);
         self.bridged
             .extract_if(.., |_, until| now >= *until)
             .for_each(|(node, _)| self.directory.touch(node));
@@ -386,6 +386,7 @@ impl Prefixes {
             {
                 self.read_record(cx, now, node);
             }
+            self.review_wayless(cx, now);
             // Nearness takes searches of the whole map, and a failure brings a refresh every few milliseconds.
             let metric: Box<dyn Fn(NodeId) -> Metric> = match self.directory.has_choice_due() {
                 true => Box::new(cx.router.nearness(now)),

@@ -32,8 +32,9 @@ impl Wayless {
         let Some(roles) = &mut record.roles else { return };
         let is_wayless = |it: &IpNet| routeless.contains(it) && !self.answering.contains(it);
         let networks = &mut record.prefixes[roles.addresses.into()..];
-        networks.sort_by_key(is_wayless);
+        networks.sort_by_key(|it| (routeless.contains(it), is_wayless(it)));
         roles.wayless = networks.iter().filter(|it| is_wayless(it)).count() as u16;
+        roles.translated = networks.iter().filter(|it| routeless.contains(it)).count() as u16 - roles.wayless;
     }
 
     /// Says whether the node's record must be [marked](Self::mark) anew.

@@ -11,6 +11,7 @@ mod dark_services;
 mod detours;
 mod drain_checks;
 mod drains;
+mod exit_checks;
 mod gates;
 mod gateways;
 mod header;

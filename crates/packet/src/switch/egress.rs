@@ -104,6 +104,9 @@ impl Switch {
         {
             return fate;
         }
+        if self.recorder.exit_probes().is_awaiting() && self.recorder.exit_probes().take_answer(inner) {
+            return Fate::Delivered;
+        }
         inner.catch_up(relays, header.tos);
         if !tenancy.is_none() {
             self.recorder.allow_errors(inner);

@@ -7,6 +7,7 @@
 mod connections;
 mod diverted;
 mod ends;
+mod exit_probes;
 mod mirror;
 mod peaks;
 mod quotas;
@@ -29,6 +30,7 @@ pub(crate) use self::connections::{Answer, Question};
 pub use self::connections::{Connections, SavedAnycast};
 use self::diverted::Diverted;
 pub use self::ends::Arrived;
+pub use self::exit_probes::{ExitProbe, ExitProbes};
 use self::mirror::Mirror;
 use self::quotas::Quotas;
 pub use self::refusals::RefusedFlows;
@@ -73,6 +75,7 @@ pub struct Traffic {
     pub tenants: Tenants,
     pub connections: Connections,
     pub sessions: Sessions,
+    pub exit_probes: ExitProbes,
     flows: Arc<RateTable<FlowKey, FlowHeaders>>,
     senders: Arc<RateTable<SenderKey>>,
     /// Where first fragments leave their flows, their labels, their anycast connections, and whether they went to a standby.
@@ -150,6 +153,7 @@ impl Traffic {
             tenants: Tenants::default(),
             connections: Connections::new(limit * Self::CONNECTIONS_PER_FLOW, mirror.clone()),
             sessions: Sessions::default(),
+            exit_probes: ExitProbes::default(),
             flows: RateTable::new(limit).into(),
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
@@ -167,9 +171,9 @@ impl Traffic {
         }
     }
 
-    /// When the switch has delayed copies to send, or questions about anycast connections.
+    /// When the switch has delayed copies or probes of exits to send, or questions about anycast connections.
     pub fn due(&self) -> Time {
-        self.sessions.due().min(self.connections.due())
+        self.sessions.due().min(self.connections.due()).min(self.exit_probes.due())
     }
 
     /// Keeps rates fresh and makes room. It visits every entry, so it suits a thread of its own.
@@ -394,6 +398,10 @@ impl Recorder {
 
     pub(crate) fn sessions(&self) -> &Sessions {
         &self.traffic.sessions
+    }
+
+    pub(crate) fn exit_probes(&self) -> &ExitProbes {
+        &self.traffic.exit_probes
     }
 
     pub(crate) fn connections(&self) -> &Connections {

@@ -123,6 +123,7 @@ impl Filler<'_> {
     /// anycast node has been found.
     pub fn take_delayed(&mut self, switch: &mut Switch) {
         self.packets += switch.send_delayed(self.now, self.snapshot.view(), self);
+        switch.probe_exits(self.snapshot.view(), self);
         for mut packet in switch.inquire(self.now, self.snapshot.view(), self) {
             self.take_from_host(&mut packet, switch);
         }

@@ -1,7 +1,7 @@
 //! One host: its daemon, and all that outlasts a daemon. It does for a node what the threads of `neap run` do.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -113,6 +113,8 @@ pub struct Machine {
     pub on_uplinks: Vec<IpAddr>,
     /// The host has no way to any network in `announce`.
     pub has_lost_its_networks: bool,
+    /// The addresses behind the host, each with the share of its pings that are answered.
+    pub pinged: BTreeMap<Ipv4Addr, f64>,
     pub disk: Disk,
     /// How long the host takes for a piece of key work, and how many pieces its daemons have asked for.
     pub key_work_takes: Span,
@@ -153,6 +155,7 @@ impl Machine {
             attached: Vec::new(),
             on_uplinks: Vec::new(),
             has_lost_its_networks: false,
+            pinged: BTreeMap::new(),
             disk: Disk::default(),
             key_work_takes: Span::ZERO,
             key_work_count: 0,
@@ -236,6 +239,17 @@ impl Machine {
             guards: Some(self.routes.keys().copied().collect()),
             ..Facts::default()
         }
+    }
+
+    /// The answer to a ping for an address behind the host, and the share of such answers that come.
+    pub fn echo(&self, ping: &[u8]) -> Option<(Vec<u8>, f64)> {
+        let [0x45, _, _, _, _, _, _, _, _, 1, _, _, _, _, _, _, a, b, c, d, 8, ..] = *ping else {
+            return None;
+        };
+        let (share, mut answer) = (*self.pinged.get(&[a, b, c, d].into())?, ping.to_vec());
+        answer[12..20].rotate_left(4);
+        answer[20] = 0;
+        Some((answer, share))
     }
 
     pub fn is_running(&self) -> bool {

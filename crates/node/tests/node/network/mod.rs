@@ -209,6 +209,10 @@ impl Network {
                 }
             }
             for packet in machine.io.take_delivered() {
+                if let Some((answer, share)) = machine.echo(&packet) {
+                    self.rng.random_bool(share).then(|| machine.io.send_from_host(answer));
+                    continue;
+                }
                 Stream::receive(&mut self.streams, now, node, &packet);
                 if let Some(answer) = Stream::answer(&self.streams, packet) {
                     machine.io.send_from_host(answer);

@@ -29,7 +29,7 @@ fn ipv4_sample() -> Vec<IpAddr> {
     (1..224).filter(|first| ![10, 127].contains(first)).map(address).collect()
 }
 
-pub fn sample(ipv4: bool) -> Vec<IpAddr> {
+fn sample(ipv4: bool) -> Vec<IpAddr> {
     if ipv4 { ipv4_sample() } else { IPV6.map(IpAddr::from).into() }
 }
 

@@ -1,0 +1,85 @@
+//! A client (1) measures a near exit (2) and a far one (3) by `exit_check`.
+
+use neap_core::Span;
+
+use crate::network::Network;
+
+const TARGETS: [&str; 2] = ["20.0.0.1", "20.0.0.2"];
+
+fn set_way(network: &mut Network, exit: usize, target: &str, share: f64) {
+    network[exit].pinged.insert(target.parse().unwrap(), share);
+}
+
+fn with_two_exits() -> Network {
+    let mut network = Network::new(3, &[]);
+    network.plug_delayed(&[(1, 2, 5), (1, 3, 40)]);
+    network.configure(1, &format!("accept = ['0.0.0.0/0', '::/0']\nexit_check = {TARGETS:?}"));
+    network.keep_state(1);
+    for exit in [2, 3] {
+        network.configure(exit, "announce = ['0.0.0.0/0', '::/0']");
+        TARGETS.into_iter().for_each(|target| set_way(&mut network, exit, target, 1.0));
+    }
+    network.start_all();
+    network.run_for(Span::secs(20));
+    network
+}
+
+fn exits(network: &Network) -> [usize; 2] {
+    ["30.0.0.1", "2a00::1"].map(|it| network.server_of(1, it))
+}
+
+fn stays_at(network: &mut Network, exit: usize, seconds: u64) -> bool {
+    (0..seconds * 10).all(|_| {
+        network.run_for(Span::millis(100));
+        exits(network) == [exit; 2]
+    })
+}
+
+#[test]
+fn an_exit_that_fails_a_target_is_left_within_four_seconds_and_is_shunned_until_it_passes() {
+    for (phase, is_other_dead) in [(0, false), (300, true), (900, false)] {
+        let mut network = with_two_exits();
+        if is_other_dead {
+            [2, 3].into_iter().for_each(|exit| set_way(&mut network, exit, TARGETS[1], 0.0));
+        }
+        assert!(stays_at(&mut network, 2, 10));
+        network.run_for(Span::millis(phase));
+        set_way(&mut network, 2, TARGETS[0], 0.0);
+        network.run_for(Span::secs(4));
+        assert!(stays_at(&mut network, 3, 90));
+        assert!(network.why(1, "30.0.0.1").unwrap().other_announcers[0].fails_check);
+        network.restart(1);
+        network.converge();
+        assert!(stays_at(&mut network, 3, 90), "it returns after its restart");
+        set_way(&mut network, 2, TARGETS[0], 1.0);
+        network.until("it returns", |it| exits(it) == [2; 2]);
+    }
+}
+
+#[test]
+fn it_returns_no_sooner_than_a_minute_after_it_left() {
+    let mut network = with_two_exits();
+    set_way(&mut network, 2, TARGETS[0], 0.0);
+    network.until("it leaves", |it| exits(it) == [3; 2]);
+    set_way(&mut network, 2, TARGETS[0], 1.0);
+    assert!(stays_at(&mut network, 3, 59));
+}
+
+#[test]
+fn nothing_moves_for_a_target_that_is_down_everywhere_or_comes_back_or_for_random_loss() {
+    let mut network = with_two_exits();
+    for share in [0.0, 1.0, 0.0, 0.8] {
+        [2, 3].into_iter().for_each(|exit| set_way(&mut network, exit, TARGETS[0], share));
+        assert!(stays_at(&mut network, 2, 60), "{share}");
+    }
+}
+
+#[test]
+fn a_sound_exit_gets_one_probe_a_second_for_each_target_and_a_standby_a_fifth_of_that() {
+    let mut network = with_two_exits();
+    let delivered = |network: &Network| [2, 3].map(|it| network.status(it).counters.data.delivered);
+    let before = delivered(&network);
+    network.run_for(Span::secs(50));
+    let [near, far] = [0, 1].map(|it| delivered(&network)[it] - before[it]);
+    assert!((80..=102).contains(&near) && (18..=22).contains(&far), "{near} {far}");
+}
