@@ -160,8 +160,12 @@ impl CensusAgent {
     /// Starts a census, in place of any that is under way.
     pub fn start(&mut self, now: Time, vector: &Vector, ticket: u16, flows: bool) {
         let start = now.max(self.next_start);
-        self.round.insert(Round::new(start, ticket, flows)).enlist(now, vector);
-        self.next_start = start + CENSUS_GAP;
+        let round = self.round.insert(Round::new(start, ticket, flows));
+        round.enlist(now, vector);
+        // One that has nobody to ask ends at once, so many of those would put a later one off for long.
+        if !round.is_over() {
+            self.next_start = start + CENSUS_GAP;
+        }
     }
 
     /// Sends the questions that are due.

@@ -124,8 +124,9 @@ fn a_new_fleet_comes_up_by_one_apply_on_any_node_however_often_its_policy_was_wr
         fleet.write();
         (1..=4).for_each(|node| fleet.install(node));
         assert!(!fleet.network[2].config.contains("[[peer]]"));
-        let report = fleet.apply_on(entry, "");
+        let (began, report) = (fleet.network.now, fleet.apply_on(entry, ""));
         assert_eq!((report.error, report.version), (None, Some(2)));
+        assert!(fleet.network.now - began < Span::secs(6), "it took {:?}", fleet.network.now - began);
         assert_eq!(fleet.peers_up(3), ["node2", "node4"]);
     }
 }
@@ -366,6 +367,30 @@ fn an_empty_disk_admits_no_revoked_node_that_is_the_first_to_give_it_a_directory
         assert!(network.peers(3).iter().all(|it| it.interface != "node4" || it.state != PeerState::Up));
         network.status(3).policy.unwrap().version == 2
     });
+}
+
+#[test]
+fn damaged_and_repeated_messages_only_delay_a_visit() {
+    let mut fleet = Fleet::directed(2, 2, &[(1, 2)]);
+    fleet.network.crash(2);
+    fleet.erase_disk(2);
+    let is_damaging = Rc::new(Cell::new(true));
+    for (from, to) in [(1, 2), (2, 1)] {
+        let (mut rng, is_damaging) = (ChaCha8Rng::seed_from_u64(from as u64), is_damaging.clone());
+        let wire = fleet.network.wire(from, to);
+        wire.repeat_if(|_| true);
+        wire.alter(move |it| {
+            if is_of_a_visit(it) && is_damaging.get() && rng.random_bool(0.7) {
+                let at = rng.random_range(0..it.bytes.len());
+                it.bytes[at] ^= rng.random::<u8>();
+                it.bytes.resize(*[it.bytes.len(), at + 2, 1400].choose(&mut rng).unwrap(), 0);
+            }
+        });
+    }
+    fleet.network.start(2);
+    fleet.network.run_for(Span::secs(30));
+    is_damaging.set(false);
+    fleet.network.converge();
 }
 
 #[test]
