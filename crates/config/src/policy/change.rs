@@ -1,7 +1,7 @@
 //! The lines in which a policy differs from the one before it.
 //!
 //! Most edits change a few of a directory's thousands of lines. A node that holds the earlier policy fetches only those,
-//! so a revocation crosses each tunnel in one packet. A change needs no signature, as the text that it gives has one.
+//! so a revocation crosses each tunnel in a few packets. A change needs no signature, as the text that it gives has one.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;

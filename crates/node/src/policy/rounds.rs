@@ -70,11 +70,13 @@ impl Rounds {
         config: &'a Config,
         routed: &BTreeSet<NodeId>,
     ) -> Vec<(PublicKey, &'a Endpoint)> {
-        let is_stuck = self.reached.replace(routed.len()).is_some_and(|before| routed.len() <= before);
-        let is_listed = |it: &&Directory| it.places.contains_key(&config.id);
-        let directory = config.directory();
-        if directory.filter(is_listed).is_some_and(|it| !is_stuck || 2 * (routed.len() + 1) > it.places.len())
-        {
+        let (before, directory) = (self.reached.replace(routed.len()), config.directory());
+        // It takes two looks, as a neighbour's restart or this node's own lasts only a moment.
+        let is_left_out = |it: &Directory| {
+            !it.places.contains_key(&config.id)
+                || before.is_some_and(|before| routed.len() <= before && 2 * (before + 1) <= it.places.len())
+        };
+        if !directory.is_none_or(is_left_out) {
             return Vec::new();
         }
         self.count += 1;
