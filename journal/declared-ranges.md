@@ -14,6 +14,7 @@ To let only the right machine withdraw, records carried a token and a list of wi
 | The record keeps its digest of lost networks | no digest | `neap why`, `neap routes` and the SLA tell a lost network from a withdrawn one by it, and 0.4.1 keeps its guards by it. |
 | `neap fleet` does not merge neighbouring networks | the shortest list | Removing one network would leave a guard with a prefix that the operator never wrote. |
 | A derived range leaves out what holds an endpoint, and a written one is refused | refuse both | A site whose nodes call each other on its announced LAN is an ordinary inventory. |
+| A file with seeds has `seed_ranges`, which the first policy replaces | the policy alone; `ranges` in each file | A new node would leak until it has fetched the policy. Real ranges in the files would make each new network change them all, and could not be forgotten before those were copied. |
 | Blocks of 16 hosts stay | delete them | The smallest configuration has no ranges, and a thousand such daemons still need them. |
 
 ## Wrong guesses
@@ -23,3 +24,4 @@ To let only the right machine withdraw, records carried a token and a list of wi
 
 ## Tests that went
 Those of tokens, of lists of withdrawals and of a gateway's `neap forget` went with their mechanisms. Tests that used a withdrawal to lift a guard now check that it stays, and then forget it. `ranges.rs` and `withdrawing.rs` among the daemon's tests judge the same packets by the new rule.
+The outside case `removed-subnet-stays-guarded.sh` demands that a withdrawal lift a guard, and so is outdated. `a_network_that_is_taken_out_can_be_forgotten_though_another_is_suspended` replaces it. Its other half still holds: the network's sources are no longer accepted.

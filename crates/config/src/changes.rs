@@ -23,6 +23,7 @@ impl Config {
             drained,
             filter,
             ranges,
+            seed_ranges,
             exit_check,
             table,
             metrics,
@@ -106,6 +107,7 @@ impl Config {
             ("may_announce", filter.origins != old.filter.origins),
             ("protect", filter.protect != old.filter.protect),
             ("ranges", *ranges != old.ranges),
+            ("seed_ranges", *seed_ranges != old.seed_ranges),
             ("exit_check", *exit_check != old.exit_check),
         ];
         let mut changes: Vec<_> =

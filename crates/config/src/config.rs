@@ -56,6 +56,8 @@ pub struct Config {
     pub filter: Filter,
     /// The overlay's address space as it is declared. See [`Self::sealed_ranges`].
     pub ranges: Vec<IpNet>,
+    /// More ranges, which hold only until the node has a policy.
+    pub seed_ranges: Vec<IpNet>,
     /// What must answer through an exit, for this node to prefer that exit.
     pub exit_check: Vec<ExitCheck>,
     /// The kernel table that takes the routes to other nodes.

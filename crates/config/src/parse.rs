@@ -50,6 +50,8 @@ struct RawConfig {
     #[serde(default)]
     ranges: Vec<Text>,
     #[serde(default)]
+    seed_ranges: Vec<Text>,
+    #[serde(default)]
     exit_check: Vec<Text>,
     #[serde(default)]
     accept_sources: Vec<Text>,
@@ -239,6 +241,7 @@ impl Source<'_> {
                 ..Filter::default()
             },
             ranges: self.ranges(&raw.ranges)?,
+            seed_ranges: self.ranges(&raw.seed_ranges)?,
             exit_check: self.exit_check(&raw.exit_check)?,
             mtu: mtu.unwrap_or(DEFAULT_MTU),
             tcp_mtu: mtu.unwrap_or(DEFAULT_TCP_MTU),

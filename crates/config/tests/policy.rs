@@ -444,3 +444,16 @@ fn only_the_second_format_carries_ranges_and_targets_and_the_first_leaves_them_t
         assert_eq!([joined.ranges.len(), joined.exit_check.len()], [1; 2]);
     }
 }
+
+#[test]
+fn a_new_node_is_sealed_by_its_file_until_the_policy_says_what_the_ranges_are() {
+    let desk = Desk::new();
+    let ranges = |config: &Config| Vec::from_iter(config.sealed_ranges().iter().map(ToString::to_string));
+    let tunnel = "[[tunnel]]\na = 'hub'\nb = 'x'\n";
+    let inventory = |network| pair(&format!("name = 'x'\nconfig.announce = ['{network}']"), 2) + tunnel;
+    desk.policy(&inventory("10.44.0.0/24"));
+    let plan = desk.write(&inventory("10.45.0.0/24")).unwrap();
+    assert!(plan.changes.iter().all(|it| it.node.is_none()));
+    assert_eq!(ranges(&Settings::new(desk.config("hub"), None).in_force), ["10.44.0.0/24"]);
+    assert_eq!(ranges(&Settings::new(desk.config("hub"), plan.policy).in_force), ["10.45.0.0/24"]);
+}

@@ -132,7 +132,7 @@ impl Source<'_> {
         warnings.extend(reach::check(&joined.collect::<Vec<_>>(), &networks).map_err(at_node)?);
         let nodes = Vec::from_iter(members.iter().zip(claims.iter().map(|it| &it.0)));
         let format = signing.as_ref().map(|it| it.format);
-        let declared = self.declare(&inventory, &networks, &nodes, format, &mut texts)?;
+        let declared = self.declare(&inventory, &networks, &nodes, format, &files, &mut texts)?;
         let mut table = claims::table(&networks, &admitted);
         let mut policy = None;
         if let Some((raw, signing)) = inventory.policy.as_ref().zip(signing) {

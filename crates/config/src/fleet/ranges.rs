@@ -17,13 +17,14 @@ use crate::source::{Error, Source};
 
 impl Source<'_> {
     /// Gives the lines for a policy of this `format` if it can carry the keys, and otherwise adds them to the `files`.
-    /// `nodes` are in the order of the files.
+    /// `nodes` are in the order of the files, and `former` has what those files said before.
     pub(super) fn declare(
         &self,
         inventory: &Inventory,
         networks: &[IpNet],
         nodes: &[(&Member<'_>, &Config)],
         format: Option<Format>,
+        former: &BTreeMap<u16, Config>,
         files: &mut [String],
     ) -> Result<String, Error> {
         let admitted = Vec::from_iter(nodes.iter().filter(|it| !it.0.node.revoked).map(|it| it.1));
@@ -43,7 +44,17 @@ impl Source<'_> {
         if format == Some(Format::Directory) {
             let filters = BTreeMap::from_iter(admitted.iter().map(|it| (rules(it), &it.filter)));
             let derived = || widest(&candidates, &Vec::from_iter(filters.into_values()));
-            return Ok(lines(&given.unwrap_or_else(derived)).to_string());
+            let ranges = given.unwrap_or_else(derived);
+            for (&(member, config), file) in nodes.iter().zip(files).filter(|it| it.0.1.seeds.is_some()) {
+                // They serve only a node without a policy, so they are no reason to give a node a new file.
+                let old = former.get(&member.id).filter(|old| old.seeds == config.seeds);
+                let list = texts(old.map_or(&ranges, |old| &old.seed_ranges));
+                file.insert_str(
+                    GENERATED.len(),
+                    &list.map(|it| format!("seed_ranges = {it}\n")).unwrap_or_default(),
+                );
+            }
+            return Ok(lines(&ranges).to_string());
         }
         let mut by_rules = BTreeMap::new();
         for (&(member, config), file) in nodes.iter().zip(files) {
@@ -78,6 +89,8 @@ fn candidates(networks: &[IpNet], nodes: &[&Config]) -> BTreeSet<IpNet> {
             );
         }
     }
+    let seeds = nodes.iter().flat_map(|it| it.seeds.iter().flatten());
+    ends.extend(seeds.filter_map(|it| it.endpoint.literal()).map(|it| it.ip()));
     let all = networks.iter().copied().chain(nodes.iter().flat_map(|it| it.record().prefixes));
     all.filter(|&it| !is_default(it) && ends.range(it.network()..=it.broadcast()).next().is_none()).collect()
 }

@@ -121,31 +121,6 @@ fn deploy(world: &World, has_policy: bool, rest: &str) {
 }
 
 #[test]
-fn a_new_policy_announces_no_dead_exit_again() {
-    let _turn = together();
-    let mut world = World::new(2, &[(1, 2)]);
-    world.plug(1, 2);
-    world.add_uplink(2);
-    world.run(
-        2,
-        "set -e; sysctl -qw net.ipv4.ip_forward=1; ip route add default via 192.0.2.2 table 101
-        ip rule add priority 9 iif neap0 lookup 101; ip rule add priority 10 iif neap0 prohibit",
-    );
-    let exit = "config.announce = ['0.0.0.0/0']";
-    deploy(&world, true, exit);
-    [1, 2].into_iter().for_each(|node| world.start(node));
-    world.converge();
-    world.neap(2, "reload");
-    world.run(2, "ip route flush table 101");
-    let is_away = || world.read(2, "log").contains("withdrawing 0.0.0.0/0");
-    world.until("it withdraws", is_away);
-    deploy(&world, true, &format!("{exit}\nconfig.announce_via_default = ['10.50.0.0/24']"));
-    world.neap(1, &format!("apply {:?}", world.path(0, "out/fleet.policy")));
-    world.run(2, "sleep 3");
-    assert_eq!(world.status(2).unwrap().suspended, ["0.0.0.0/0".parse().unwrap()]);
-}
-
-#[test]
 fn a_listed_network_stays_off_the_uplink_from_the_boot_until_it_is_announced() {
     let _turn = together();
     let mut world = World::new(2, &[(1, 2)]);

@@ -186,6 +186,8 @@ impl Endpoints {
             }
             guarded.retain(|&it| !is_default(it) && !directory.is_served(it));
         }
+        // A seed is no peer yet, and its name may lead anywhere.
+        guarded.extend(&cx.config.seed_ranges);
         self.open_to_callers = IpNet::aggregate(&guarded);
     }
 
