@@ -150,10 +150,11 @@ impl Fence {
         Ok(())
     }
 
-    /// Adds what is wanted, and removes nothing.
+    /// Adds what is wanted, and removes nothing. At a boot `device` is 0, and the routes into it wait for the daemon.
     pub fn install(&mut self, netlink: &mut Netlink, device: u32, routes: &Routes) -> io::Result<()> {
         let mut new = Vec::new();
-        for (&place @ (table, prefix, _), &(kind, _)) in &self.wanted {
+        let possible = self.wanted.iter().filter(|(_, (kind, _))| device != 0 || *kind != RouteType::Unicast);
+        for (&place @ (table, prefix, _), &(kind, _)) in possible {
             let is_diversion =
                 kind == RouteType::Unicast && [MAIN_TABLE, tables::DIVERSIONS].contains(&table);
             let source = routes.source(prefix).filter(|_| is_diversion);

@@ -405,6 +405,17 @@ fn a_restart_of_a_hub_keeps_what_stops_a_dead_branchs_packets_from_circling() {
 }
 
 #[test]
+fn neap_guard_stops_that_at_a_boot_although_there_is_no_device_yet() {
+    let _together = together();
+    let mut world = hub_with_router();
+    world.until("the branch answers", || world.answers(4, HOST));
+    world.stop(1);
+    world.forget_as_at_a_boot(1);
+    world.guard(1);
+    assert_eq!(world.way(1, &format!("{HOST} from 10.64.0.4 iif to4")), "refused");
+}
+
+#[test]
 fn the_nodes_own_ipv6_address_is_refused_while_the_device_is_down() {
     let _together = together();
     let world = star(["", "", ""]);
