@@ -19,7 +19,12 @@ const RESOLVERS: [&str; 2] = ["/etc/resolv.conf", "/run/systemd/resolve/resolv.c
 impl Config {
     /// The ranges, or their pieces around the networks in `protect`.
     pub fn sealed_ranges(&self) -> BTreeSet<IpNet> {
-        let (mut pieces, mut rest) = (BTreeSet::new(), [&self.ranges[..], &self.seed_ranges].concat());
+        self.unprotected([&self.ranges[..], &self.seed_ranges].concat())
+    }
+
+    /// The networks, or their pieces around those in `protect`.
+    pub fn unprotected(&self, mut rest: Vec<IpNet>) -> BTreeSet<IpNet> {
+        let mut pieces = BTreeSet::new();
         let protect = &self.filter.protect;
         while let Some(range) = rest.pop() {
             if protect.iter().any(|kept| kept.contains(&range)) {

@@ -91,6 +91,11 @@ fn a_range_leaves_the_host_its_own_networks_and_what_it_protects() {
     world.ping(2, 1);
     world.run(2, "ping -c1 -W0.1 10.60.7.9; ping -c1 -W0.1 10.60.8.9; ping -c1 -W0.1 10.60.9.9; true");
     assert_eq!(world.leaked(2), 2);
+
+    assert!(world.try_neap(2, "forget 10.60.0.0/16").unwrap_err().contains("is sealed by the range"));
+    world.reload(2, &world.read(2, "toml").replace("'10.60.0.0/16', ", "")).unwrap();
+    world.neap(2, "forget 10.60.0.0/16");
+    assert_eq!(["10.60.9.9", "10.60.200.9"].map(|it| world.way(2, it)), ["default"; 2]);
 }
 
 #[test]

@@ -22,11 +22,13 @@ impl Prefixes {
         what: &str,
     ) -> Result<Vec<IpNet>, String> {
         let prefix = neap_config::prefix(what).ok().map(|it| it.trunc());
-        let range = |prefix: IpNet| cx.config.sealed_ranges().into_iter().find(|it| it.contains(&prefix));
+        let ranges = cx.config.sealed_ranges();
+        let pieces = cx.config.unprotected(prefix.into_iter().collect());
+        let range = pieces.iter().find_map(|piece| ranges.iter().find(|it| it.contains(piece)));
         let result = match (&self.nodes_called(cx, what)[..], prefix) {
             (&[node], _) => self.forget_node(cx, now, node),
             ([a, b, ..], _) => Err(format!("may be node {a} or node {b}; give an id or a prefix")),
-            ([], Some(prefix)) if let Some(range) = range(prefix) => Err(format!(
+            ([], _) if let Some(range) = range => Err(format!(
                 "is sealed by the range {range}; take that out of `ranges`, or list it in this node's `protect`"
             )),
             ([], Some(prefix)) if self.directory.listed().contains(&prefix) => {
@@ -38,6 +40,10 @@ impl Prefixes {
             }
             ([], Some(prefix)) if self.directory.remembers(prefix) || host.guards.contains(&prefix) => {
                 Ok(self.forget_prefix(cx, now, prefix))
+            }
+            // A former range was guarded in pieces if it lay around a network in `protect`.
+            ([], _) if pieces.iter().any(|it| host.guards.contains(it)) => {
+                Ok(pieces.into_iter().flat_map(|it| self.forget_prefix(cx, now, it)).collect())
             }
             ([], _) => Err("is no other node that this one remembers, nor a guarded prefix; give one that \
                             `ip route show proto 78 type unreachable` lists"
