@@ -33,8 +33,12 @@ impl Prefixes {
     fn publish_record(&mut self, cx: &mut Context, now: Time) {
         let mut record = self.offered.clone();
         let holds = |node: NodeId, address: IpNet| {
-            let has_route =
-                |it: &Record| it.prefixes.contains(&address) && !it.routeless().contains(&address);
+            // A claim to another node's own address is a conflict, which that node must get to see.
+            let has_route = |it: &Record| {
+                let mut networks =
+                    it.prefixes.iter().skip(it.roles.map_or(0, |roles| roles.addresses.into()));
+                networks.any(|it| *it == address) && !it.routeless().contains(&address)
+            };
             node != self.me
                 && self.filter.check_origin(node, address).is_ok()
                 && cx.routed.contains(&node)
