@@ -2,6 +2,7 @@
 //!
 //! All that a daemon does rests on its id, so none runs until then. This only visits the seeds, and watches `state_dir`.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use anyhow::Context;
 use neap_api::text::Plain;
 use neap_config::{Config, Settings, fleet};
 use neap_node::Visits;
-use neap_packet::path::{LISTENING, Path, mapped};
+use neap_packet::path::{LISTENING, Path, mapped, unmapped};
 use neap_tunnel::HandshakeGuard;
 use socket2::{Domain, Socket, Type};
 
@@ -34,15 +35,18 @@ pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
     let socket = listen(port)
         .with_context(|| format!("listen_port: cannot listen on UDP port {port}; choose a free one"))?;
     let mut guard = HandshakeGuard::new(file.encryption.key.clone().context("seeds need a private key")?);
-    let (mut visits, mut buffer) = (Visits::default(), [0; 2048]);
+    let (mut visits, mut buffer, mut unreachable) = (Visits::default(), [0; 2048], BTreeSet::new());
     while settings.in_force.lacks_id() {
         if stop::has_begun() {
             return Ok(None);
         }
         visits.advance(neap_sys::now(), &guard, &settings.in_force, &Default::default());
         for (message, path) in visits.take_outbox() {
-            // The next round makes up for one that cannot be sent.
-            let _ = socket.send_to(&message, SocketAddr::from(path.remote));
+            if let Err(error) = socket.send_to(&message, SocketAddr::from(path.remote))
+                && unreachable.insert(path.remote)
+            {
+                tracing::warn!("cannot call {}, and will go on trying: {error}", unmapped(path.remote));
+            }
         }
         if let Ok((size, from)) = socket.recv_from(&mut buffer)
             && let Some(message) = guard.mac_filter.visit(Path::to(mapped(from), LISTENING), &buffer[..size])
@@ -67,6 +71,8 @@ pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
 fn listen(port: u16) -> std::io::Result<UdpSocket> {
     let socket = Socket::new(Domain::IPV6, Type::DGRAM, None)?;
     socket.set_only_v6(false)?;
+    // Like a tunnel's datagrams, these must pass the guards that the last run has left, as on an exit's client.
+    socket.set_mark(neap_sys::udp::MARK)?;
     socket.set_read_timeout(Some(LOOK_EVERY))?;
     socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)).into())?;
     Ok(socket.into())

@@ -41,6 +41,8 @@ fn a_file_with_only_a_name_keys_and_a_seed_joins_and_comes_back_with_any_disk() 
     assert!(world.neap(2, &format!("apply {policy:?}")).contains("on 2 of 2 nodes"));
 
     world.key(3);
+    // As on an exit's client, only what has the daemon's mark may leave.
+    world.run(3, "nft 'table inet only { chain out { type filter hook output priority 0; udp dport 6328 mark != 78 drop; }; }'");
     let seed = format!("[[seed]]\nendpoint = '192.168.23.2'\npublic_key = '{}'", world.key(2));
     let own = format!("name = 'node3'\npolicy_keys = ['{}']\n{}{seed}", signer.trim(), places(&world, 3, ""));
     fs::write(world.path(3, "toml"), own).unwrap();
