@@ -260,11 +260,10 @@ fn the_mark_lets_out_a_program_or_a_guest_and_its_answers_pass_a_strict_filter()
     for table in ["", "table = 78"] {
         let world = client(table);
         let guest = guest(&world, 1);
-        world.run(
-            1,
-            "nft 'table inet m { chain p { type filter hook prerouting priority mangle; iifname inner meta mark set 79; }
-            chain n { type nat hook postrouting priority srcnat; oifname to2 masquerade; }; }'",
-        );
+        let manual = include_str!("../../../../docs/guide/exits.md").split("```nft").nth(1).unwrap();
+        let rules = manual.split("```").next().unwrap().replace("br-guests", "inner").replace("eth0", "to2");
+        // The sandbox may have no other user than root.
+        world.run(1, &format!("nft '{}'", rules.replace("skuid backup", "length 500")));
         world.firewall(
             2,
             "input",
@@ -273,6 +272,10 @@ fn the_mark_lets_out_a_program_or_a_guest_and_its_answers_pass_a_strict_filter()
         world.neap(1, "reload");
         for server in SERVERS {
             world.run(1, &format!("ping -c1 -w9 -m 79 {server}"));
+            world.run(
+                1,
+                &format!("ping -c1 -w9 -s {} {server}", if server.contains(':') { 452 } else { 472 }),
+            );
             sh(&guest, &format!("ping -c1 -w9 {server}"));
         }
         assert_eq!(world.counted(2), [0, 0], "the calls took the exit");
