@@ -33,6 +33,14 @@ The seal was an ordinary nftables table, and Debian's stock `nftables.conf` begi
 
 A prototype's matrix makes 60 kinds of call from an exit's client and its guest, with the daemon killed, after each of seven flushes. None leaked, where up to 48 did before, and all eight kinds of caller were answered each time. DNAT to a lost LAN leaked none of 26,426 packets in 20 reloads. Each ran once; `calls.rs` and `translating.rs` now assert the same.
 
+- **Debian 12's kernel (6.1) in qemu:** the matrix gave the same, and the cases for WireGuard and VRF held.
+- **systemd 252 and dpkg in that machine,** under 200 packets a second that only the seal stopped: none leaked through an upgrade from 0.4.1, a restart and a stop of nftables, a restart, a kill and a stop of the guard, a bad configuration, going back, and a removal. That found two faults. systemd counts a stored descriptor before it sees that it is a duplicate, so a holder stores only what it has made or borrowed. And a removal had ended the seal.
+- **An upgrade and going back without the package,** on an exit's client: no leak in 14 changes of release. Of 3,000 datagrams a second from outside, one went unanswered in 7 of 10 changes. For a wildcard server, the note of that caller goes with the old table; for a bound one the cause was not found.
+- **A holder** has 0.8 MB of memory of its own, and never wakes by itself.
+- **The crate `host`** lost 1,200 of its 14,804 lines to this and [the explicit bypass](explicit-bypass.md) together. That is net of some 400 for the deed, `neap lift` and the advice of `neap check`.
+
 ## Tests that went
 
 Those of the screen (`screening.rs`, and one in `exit_seal.rs`), of the reseal unit, of the purge's edits and of going back to 0.3.0. `holding.rs` and `calls.rs` judge the same packets after the same flushes. Tests that flushed the firewall to see what the routes do alone now delete the table by its socket. The random test of leaks no longer waits for one defence to be back before it breaks the other.
+
+An outside case, `saved-firewall-restores-stale-table`, waits for the table by its old name and so cannot begin. With that line changed it holds. `a_saved_firewall_does_not_bring_an_old_table_back` is its test here.

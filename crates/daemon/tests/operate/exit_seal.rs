@@ -1,6 +1,7 @@
 //! An exit's traffic stays off the uplink when another program deletes the rules or the routes.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use socket2::{Domain, SockRef, Socket, Type};
@@ -311,4 +312,31 @@ fn what_a_rule_selects_for_an_exit_in_the_operators_table_is_sealed_and_nothing_
     world.pause(1);
     world.run(1, FLUSH_ROUTES);
     assert_eq!(ways(), [["refused", "default"]; 2]);
+}
+
+#[test]
+fn a_connection_that_the_exit_has_carried_never_goes_on_in_the_clear() {
+    let _together = together();
+    let world = client("table = 78\nannounce = ['10.61.0.0/24', 'fd61::/64']");
+    let (_guest, _server) = (guest(&world, 1), world.within(2, || TcpListener::bind("[::]:9").unwrap()));
+    world.firewall(2, "prerouting", "iifname to1 tcp dport 9 counter");
+    let call = |version: usize, mark| {
+        let [from, to] = [(["10.61.0.1", "fd61::1"][version], 0), (SERVERS[version], 9)]
+            .map(|it| SocketAddr::new(it.0.parse().unwrap(), it.1));
+        let mut connected = None;
+        world.until("the exit carries it", || {
+            let socket =
+                world.within(1, || Socket::new(Domain::for_address(to), Type::STREAM, None).unwrap());
+            socket.set_mark(mark).and(socket.bind(&from.into())).unwrap();
+            connected = socket.connect_timeout(&to.into(), Duration::from_secs(1)).ok().map(|()| socket);
+            connected.is_some()
+        });
+        connected.unwrap()
+    };
+    let calls = [call(0, 0), call(0, 5), call(1, 0), call(1, 5)];
+    world.pause(1);
+    world.run(1, &format!("{FLUSH_RULES}; {FLUSH_ROUTES}"));
+    calls.iter().for_each(|it| _ = it.send(b"secret").unwrap());
+    world.run(1, "ping -c1 -w9 30.0.1.2 && ping -c1 -w9 2b00:1::2");
+    assert_eq!(world.counted(2), [0]);
 }

@@ -10,7 +10,7 @@ use ipnet::IpNet;
 
 use super::table::{LOCAL, exemptions, name, new_lans};
 use crate::memory::OwnWays;
-use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
+use crate::nftables::{Chain, Field, Hook, REPLY, Rule, Set, Table, Version};
 use crate::rules::{DHCP_PORTS, Marks};
 
 pub const STOP: &str = "exit_stop";
@@ -28,8 +28,8 @@ pub struct ExitTraffic {
     pub selected: Vec<(Version, Rule)>,
     /// The host's addresses whose traffic belongs to the overlay.
     pub inside: Vec<IpAddr>,
-    /// The condition of an answer to a caller that did not come out of the overlay, if connections are tracked.
-    pub answer: Option<Rule>,
+    /// The condition of a packet whose connection belongs to the overlay, if connections are tracked.
+    pub of_overlay: Option<Rule>,
 }
 
 impl ExitTraffic {
@@ -42,7 +42,7 @@ impl ExitTraffic {
             Rule::new().is(Field::OifName, device).accept(),
             Rule::new().bits(Field::Mark, Marks::DIRECT.mask, Marks::DIRECT.value).accept(),
         ];
-        let (mut past, mut sets) = (Vec::new(), Vec::new());
+        let (mut past, mut answers, mut sets) = (Vec::new(), Vec::new(), Vec::new());
         for version in Version::BOTH {
             let [all, routed, inside] = ["exit", "exit_routed", "exit_inside"].map(|it| name(it, version));
             sets.extend([
@@ -54,13 +54,15 @@ impl ExitTraffic {
             entry.extend(self.sealed(version).map(|it| it.within(&[to], &all).goto(PAST)));
             past.push(rule.clone().within(&[to, Field::OifName], &routed).accept());
             let from_outside = rule.outside(&[Field::Saddr(version)], &inside);
-            past.extend(self.answers(version).map(|it| from_outside.clone().and(it).accept()));
+            answers.extend(self.answers(version).map(|it| from_outside.clone().and(it).accept()));
         }
         let [from, to] = DHCP_PORTS.map(u16::to_be_bytes);
         let datagram = Rule::new().version(Version::V4).is(Field::L4Proto, libc::IPPROTO_UDP as u8);
         past.push(datagram.is(Field::Iif, 0_u32).is(Field::Sport, from).is(Field::Dport, to).accept());
         past.push(Rule::new().is(Field::FibDaddrType, LOCAL).accept());
         exemptions("exit_", ways, &mut past, &mut sets);
+        past.extend(self.of_overlay.clone().map(|it| it.goto(STOP)));
+        past.extend(answers);
         new_lans(("exit_", STOP), ways, &mut past, &mut sets);
         past.push(Rule::new().goto(STOP));
         let chains = vec![
@@ -72,13 +74,13 @@ impl ExitTraffic {
     }
 
     /// The host's own answers by TCP and to a ping are known without tracking. Any packet of TCP but the first belongs to a
-    /// connection that came from outside or was let out.
+    /// connection that came from outside, was let out or is older than the exit, unless tracking knows better.
     fn answers(&self, version: Version) -> impl Iterator<Item = Rule> {
-        let own = Rule::new().is(Field::Iif, 0_u32).bits_not(Field::Mark, Marks::MASK, Marks::INSIDE.value);
-        let own = own.is(Field::FibSaddrType, LOCAL);
+        let own = Rule::new().is(Field::Iif, 0_u32).is(Field::FibSaddrType, LOCAL);
         let (icmp, echo_reply) = version.pick((libc::IPPROTO_ICMP, 0_u8), (libc::IPPROTO_ICMPV6, 129));
         let echo = own.clone().is(Field::L4Proto, icmp as u8).is(Field::IcmpType, echo_reply);
-        [own.opens_tcp().negated(), echo].into_iter().chain(self.answer.clone())
+        let tracked = self.of_overlay.is_some().then(|| Rule::new().is(Field::CtDirection, REPLY));
+        [own.opens_tcp().negated(), echo].into_iter().chain(tracked)
     }
 
     /// The conditions of the packets that belong to the exit.

@@ -53,9 +53,9 @@ pub struct Marking<'a> {
     pub near: Vec<IpNet>,
 }
 
-/// The condition of an answer to a caller that did not come out of the overlay.
-pub fn answer() -> Rule {
-    Rule::new().is(Field::CtDirection, REPLY).unlabelled(INSIDE)
+/// The condition of a connection whose caller came out of the overlay, or of a TCP call that the host has sent into it.
+pub fn of_overlay() -> Rule {
+    Rule::new().labelled(INSIDE)
 }
 
 fn mark(rule: Rule, marks: Marks) -> Rule {
@@ -166,6 +166,8 @@ impl Marking<'_> {
         // A strict filter would drop the answers to a call that was let out, as their way back is the exit.
         let let_out = Rule::new().bits(Field::Mark, Marks::MASK, Marks::OUTSIDE.value);
         let let_out = let_out.is(Field::CtDirection, ORIGINAL).unlabelled(OUTSIDE).label(LET_OUT);
+        let own_call = Rule::new().is(Field::Iif, 0_u32).is(Field::L4Proto, libc::IPPROTO_TCP as u8);
+        let carried = own_call.is(Field::OifName, self.device).is(Field::CtDirection, ORIGINAL).label(INSIDE);
         let answer = Rule::new().is(Field::CtDirection, REPLY).labelled(LET_OUT);
         rules.push(mark(answer.is(Field::ReversePath, 0_u32), Marks::OUTSIDE));
         rules.extend(if_outside(&Rule::new(), "published"));
@@ -191,7 +193,7 @@ impl Marking<'_> {
             unmark(Rule::new().differs(Field::MarkedFibDaddrOifName, self.device)),
         ];
         [
-            Chain::base("let_out", Hook::Postrouting, FIRST, [let_out]),
+            Chain::base("calls", Hook::Postrouting, FIRST, [let_out, carried]),
             Chain::new("to_lan", to_lan),
             Chain::new("published", published),
             Chain::base("arriving", Hook::Prerouting, AFTER_DNAT, rules),

@@ -116,7 +116,7 @@ impl Steering {
             in_use: &self.rules.in_use(config) | expected,
             selected: self.rules.selected().collect(),
             inside: config.addresses.iter().map(IpNet::addr).chain(exit.announced.iter().copied()).collect(),
-            answer: has_table.then(marks::answer),
+            of_overlay: has_table.then(marks::of_overlay),
         }
     }
 
