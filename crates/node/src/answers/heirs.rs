@@ -47,6 +47,7 @@ impl View<'_> {
             for &prefix in self.prefixes.directory().prefixes(other) {
                 if given_up.binary_search(&prefix).is_ok()
                     && self.prefixes.directory().may_serve(other, prefix)
+                    && !self.prefixes.directory().is_failing_exit(other, prefix)
                 {
                     let nodes = successors.entry(prefix).or_default();
                     nodes.extend((nodes.len() <= MOST_OTHERS).then_some(other.0));

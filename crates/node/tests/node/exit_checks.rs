@@ -83,3 +83,17 @@ fn a_sound_exit_gets_one_probe_a_second_for_each_target_and_a_standby_a_fifth_of
     let [near, far] = [0, 1].map(|it| delivered(&network)[it] - before[it]);
     assert!((80..=102).contains(&near) && (18..=22).contains(&far), "{near} {far}");
 }
+
+#[test]
+fn an_exit_that_fails_is_no_reason_to_let_the_sound_one_be_drained() {
+    let mut network = with_two_exits();
+    set_way(&mut network, 2, TARGETS[0], 0.0);
+    network.until("it leaves", |it| exits(it) == [3; 2]);
+    network.load(1, 3, "30.0.0.1", 1, 0.5);
+    network.run_for(Span::secs(2));
+    network.refused(3, "drain --check", "0.0.0.0/0 has no other node");
+    network.neap(2, "drain --check");
+    set_way(&mut network, 2, TARGETS[0], 1.0);
+    network.run_for(Span::secs(15));
+    network.neap(3, "drain --check");
+}
