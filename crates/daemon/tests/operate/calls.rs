@@ -122,3 +122,24 @@ fn so_it_is_beside_a_rule_for_the_uplinks_address() {
 fn so_it_is_with_a_table_of_the_operators() {
     check("table = 78", SOURCE_RULES);
 }
+
+#[test]
+fn so_it_is_on_an_uplink_that_comes_up_after_a_boots_guard() {
+    let _together = together();
+    let mut world = client("");
+    world.neap(1, "reload");
+    world.stop(1);
+    world.forget_as_at_a_boot(1);
+    world.run(1, "ip link set to2 down && ip address flush dev to2");
+    world.guard(1);
+    world.run(1, &format!("{FLAP}; ip address add 30.0.1.9/24 dev to2; ip route add default via 30.0.1.2"));
+    check_servers(&world, OUTSIDE, 100);
+    world.run(1, &format!("nft flush ruleset; {FLUSH_RULES}; {FLUSH_ROUTES}"));
+    for (addresses, way) in
+        [(SERVERS, "refused"), (["10.9.0.3", "fd00:9::3"], "refused"), (["30.0.1.2", "2b00:1::2"], "default")]
+    {
+        for kind in [Type::DGRAM, Type::STREAM] {
+            assert_eq!(addresses.map(|it| world.connects(kind, None, it)), [way; 2], "{addresses:?}");
+        }
+    }
+}
