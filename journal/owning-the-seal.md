@@ -37,7 +37,7 @@ A prototype's matrix makes 60 kinds of call from an exit's client and its guest,
 - **systemd 252 and dpkg in that machine,** under 200 packets a second that only the seal stopped: none leaked through an upgrade from 0.4.1, a restart and a stop of nftables, a restart, a kill and a stop of the guard, a bad configuration, going back, and a removal. That found two faults. systemd counts a stored descriptor before it sees that it is a duplicate, so a holder stores only what it has made or borrowed. And a removal had ended the seal.
 - **An upgrade and going back without the package,** on an exit's client: no leak in 14 changes of release. Of 3,000 datagrams a second from outside, one went unanswered in 7 of 10 changes. For a wildcard server, the note of that caller goes with the old table; for a bound one the cause was not found.
 - **A holder** has 0.8 MB of memory of its own, and never wakes by itself.
-- **The crate `host`** lost 1,200 of its 14,804 lines to this and [the explicit bypass](explicit-bypass.md) together. That is net of some 400 for the deed, `neap lift` and the advice of `neap check`.
+- **The crate `host`** lost 1,200 of its 14,804 lines to this and [the explicit bypass](explicit-bypass.md) together. With the exits' probes gone too it has 12,454, which is 16% fewer where a quarter was the aim. Ours is net of some 400 for the deed, `neap lift` and the advice of `neap check`.
 
 ## Tests that went
 

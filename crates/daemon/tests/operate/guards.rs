@@ -788,6 +788,8 @@ fn guards_stand_from_the_boot_and_a_daemon_that_cannot_start_locks_nobody_out() 
     assert!(!world.reap(1));
     assert_eq!([world.way(1, "20.0.0.1 from 192.0.2.1"), world.way(1, "20.0.0.1")], ["default", "refused"]);
     drop(taken);
+    // A child that another test has just forked holds the socket until it runs its program.
+    world.until("the port is free", || world.run(1, "ss -Hlun sport = 6327").is_empty());
     world.start(1);
     world.until("the branch answers", || world.answers(1, HOST));
 }

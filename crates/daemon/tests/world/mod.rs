@@ -312,5 +312,10 @@ impl Drop for World {
                 self.read(node, "log")
             );
         }
+        // A holder would keep its namespace, with all its devices, until the last test has ended.
+        self.daemons.clear();
+        for namespace in &self.namespaces {
+            let _ = namespace.within(|| Ok(neap_host::Deed::borrow()?.map(neap_host::Deed::give_up)));
+        }
     }
 }
