@@ -13,6 +13,8 @@ A relay in the kernel could not do the check cheaply, and one that gets sealed p
 | Relays check a tenant's number in the header | It trusts the ingress, so it adds nothing to that node's own check, and what passes still depends on the path. Not built. |
 | **The ingress and the egress check** | Chosen. A fleet in which only relays have tenants loses its protection, so `neap check` warns there. |
 
+The new test of copies then failed one run in five, and that was bug 1260. A protected class asks for its session on whichever packet is next, and the egress ignored a request on a packet that it refused. Beside a busy refused flow, the allowed ones got no copies. It now answers every request.
+
 ## ICMP errors
 
 An error can come from any router, so it cannot go by its source. The ingress used to guess from the announcements whether its sender could have seen the quoted packet: several gateways, a wider network, an aggregate, an announced single address. Three expected failures showed forgeries that still passed.

@@ -88,17 +88,16 @@ impl Switch {
         inner: &mut IpPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
-        let Some(tenancy) = self.recorder.check_leaving(inner) else {
-            self.recorder.note_refusal(inner);
-            return Fate::Forbidden;
-        };
-        let server = match self.border.leave(view, ingress, inner) {
-            Ok(server) => server,
-            Err(fate) => {
-                self.recorder.note_refusal(inner);
-                return fate;
-            }
-        };
+        let tenancy = self.recorder.check_leaving(inner).ok_or(Fate::Forbidden);
+        let (tenancy, server) =
+            match tenancy.and_then(|it| Ok((it, self.border.leave(view, ingress, inner)?))) {
+                Ok(accepted) => accepted,
+                Err(fate) => {
+                    self.recorder.note_refusal(inner);
+                    self.grant_session(now, view, ingress, header.options, output);
+                    return fate;
+                }
+            };
         if header.options.is_protected()
             && let Some(fate) = self.eliminate(now, view, ingress, header.options, inner, output)
         {

@@ -154,8 +154,23 @@ impl Switch {
                 }
             }
         }
-        let report = inbound.answer(now, ingress, options.request()?)?;
-        tell(view, ingress, Carried::Report(report), &[], output);
+        self.grant_session(now, view, ingress, options, output);
         None
+    }
+
+    /// Answers the request that a packet may bear. That is for all flows of its class, so it holds even if the packet
+    /// itself is refused.
+    pub(super) fn grant_session(
+        &self,
+        now: Time,
+        view: View<'_>,
+        ingress: NodeId,
+        options: Options<'_>,
+        output: &mut impl Output,
+    ) {
+        let inbound = &self.recorder.sessions().inbound;
+        if let Some(report) = options.request().and_then(|it| inbound.answer(now, ingress, it)) {
+            tell(view, ingress, Carried::Report(report), &[], output);
+        }
     }
 }

@@ -101,7 +101,22 @@ fn no_copy_of_a_refused_packet_arrives_whoever_restarts() {
 }
 
 #[test]
-fn nor_does_one_that_takes_a_detour_round_an_overload() {
+fn a_refused_flow_costs_the_others_of_its_class_no_copies() {
+    let mut network = two_relays(4);
+    network[1].config += PROTECTED;
+    network.start_all();
+    network.run_for(Span::secs(10));
+    // Nearly all of the sender's requests for a session ride on packets that the far end refuses.
+    let [own, across] = own_and_across(&mut network);
+    (network[own].every, network[across].every) = (Span(503_003), Span(500));
+    network.run_for(Span::secs(12));
+    darken(&mut network);
+    network.run_for(Span::secs(1));
+    assert_eq!((network.lost(&[own]), network[across].arrived.len()), (0, 0));
+}
+
+#[test]
+fn no_refused_packet_arrives_by_a_detour_round_an_overload() {
     for enforcing in [1, 4] {
         let mut network = two_relays(enforcing);
         narrow(&mut network, 1, 2, 10.0, 100);
