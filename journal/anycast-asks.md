@@ -21,6 +21,13 @@ The last of five silent nodes took 27 s. The search, the denials and a Bloom fil
 - **Questions are gathered for 10 ms,** a hundred to a packet. 20,000 sessions that come over at once to three servers take about 1,200 packets of questions and answers.
 - **Connections from before the second node** have no note, since noting every connection to every address would cost all other traffic. A node that had the address alone says that it cannot tell, which ranks between a claim and a denial.
 
+## What its tester found
+
+A Claude model that had not written the code found two regressions on real daemons. Both ended in a guess among several nodes that could not tell.
+
+- **Bug 1270.** Servers whose `accept` named only their clients never heard of each other, took no notes, and a change of gateway reset 20 connections of 20. An unaccepted announcement of one of its own addresses now makes that anycast for a node.
+- **Bug 1271.** A connection that had been idle since before the upgrade had no note anywhere. So the option of asking the kernel was half right: a node now reads its host's sockets once, when it begins to serve an anycast address.
+
 ## What was kept
 
 The rule that tells a busy client's queries from sessions stays. The first plan was that the servers' answers would replace it, but a server knows no better whether a port has been drawn again.

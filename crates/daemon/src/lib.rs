@@ -22,6 +22,7 @@ mod run;
 mod server;
 mod state;
 mod stop;
+mod sweep;
 mod waiting;
 
 pub use holder::{hold, lift};

@@ -4,7 +4,6 @@
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 use std::{io, panic, process, thread};
 
 use anyhow::Context;
@@ -13,7 +12,6 @@ use neap_api::text::Plain;
 use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT, Xdp};
 use neap_history::Archive;
 use neap_io::socket::{self, Device, Sockets, Supervisor};
-use neap_packet::Traffic;
 use neap_plane::{Plane, Snapshot, Unsent};
 use neap_relay::{Attachments, Director, Loader};
 
@@ -24,6 +22,7 @@ use crate::keeper;
 use crate::kernel::{self, KernelThread, LastRun};
 use crate::server::{self, Claim, Daemon};
 use crate::state::Store;
+use crate::sweep;
 
 /// Runs the daemon until SIGTERM or SIGINT. It takes over the process: its signals, its log and its panics.
 pub fn run(file: &Path) -> anyhow::Result<()> {
@@ -106,8 +105,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     // A daemon that cannot start must not keep the guards from applying, so this comes after all that can fail.
     keeper::maintain(device.as_fd().try_clone_to_owned()?, notes, attachments_file)?;
     crate::policy_file::set_aside_if_dropped(&config);
-    let (inbox, store, traffic) = (daemon.inbox.clone(), daemon.store.clone(), plane.traffic.clone());
-    spawn("sweep", &inbox, move |_| sweep(&traffic))?;
+    let (inbox, store, shared) = (daemon.inbox.clone(), daemon.store.clone(), plane.clone());
+    spawn("sweep", &inbox, move |_| sweep::run(&shared))?;
     let (unsent, shared) = (unsent.map(|unsent| Unsent { frames, ..unsent }), plane.clone());
     if let Some(supervisor) = Supervisor::new(plane.clone(), sockets.clone())? {
         thread::Builder::new().name("xdp".into()).spawn(|| supervisor.run())?;
@@ -126,14 +125,6 @@ fn reason_against_kernel_relay(config: &Config) -> Option<&'static str> {
         Config { kernel_relay: false, .. } => Some("kernel_relay = false"),
         Config { xdp: Xdp::Both, .. } => Some("xdp = \"both\" takes the packets first"),
         _ => None,
-    }
-}
-
-/// Sweeps the tables of flows and senders for ever. With tens of thousands of flows that would hold up routing.
-fn sweep(traffic: &Traffic) -> ! {
-    loop {
-        std::thread::sleep(Duration::from_micros(Traffic::SWEEP_EVERY.0));
-        traffic.sweep(neap_sys::now());
     }
 }
 

@@ -77,6 +77,8 @@ pub struct Directory {
     entries: HashMap<IpNet, Box<Entry>>,
     /// The prefixes with more than one announcer.
     shared: BTreeSet<IpNet>,
+    /// The single addresses that each node announces outside `accept`. One of this node's own among them is anycast.
+    unaccepted: BTreeMap<NodeId, Vec<IpNet>>,
     /// This node's former prefixes, and when the [`VACANCY`] of each ends.
     vacant: BTreeMap<IpNet, Time>,
     /// The anycast addresses of the last run, until their nodes have had time to be heard of.
@@ -120,6 +122,7 @@ impl Directory {
             drain_counts: BTreeMap::new(),
             entries: HashMap::default(),
             shared: BTreeSet::new(),
+            unaccepted: BTreeMap::new(),
             vacant: BTreeMap::new(),
             restored: Vec::new(),
             recall: Recall::default(),
@@ -316,10 +319,12 @@ impl Directory {
         let idle = guards.prefixes.iter().map(|&prefix| (prefix, Role::Absent));
         let withdrawn = guards.withdrawn.iter().map(|&prefix| (prefix, Role::Withdrawn));
         let mut roles: BTreeMap<_, _> = withdrawn.chain(idle).chain(roles).collect();
-        let count = roles.len();
+        let (count, mut unaccepted) = (roles.len(), Vec::new());
         roles.retain(|&prefix, role| {
             let Err(why) = check(prefix) else { return true };
             *role = Role::Forbidden.max(*role);
+            unaccepted
+                .extend((why == Refusal::NotAccepted && prefix == prefix.addr().into()).then_some(prefix));
             match why {
                 Refusal::Unroutable | Refusal::NotAccepted | Refusal::Protected => false,
                 Refusal::Attached => true,
@@ -329,6 +334,11 @@ impl Directory {
                 Refusal::Endpoint => self.remembers(prefix) || had.contains(&prefix),
             }
         });
+        self.dirty.extend(unaccepted.iter().filter(|it| self.entries.contains_key(it)));
+        match unaccepted.is_empty() {
+            true => self.unaccepted.remove(&node),
+            false => self.unaccepted.insert(node, unaccepted),
+        };
         let has_all = roles.len() == count;
         guards.retain(|prefix| has_all || roles.contains_key(&prefix));
         if node != self.me && (record.is_some() || !roles.is_empty()) {
@@ -611,11 +621,11 @@ impl Directory {
         let is_starting = now - self.first_heard < SETTLING;
         let former = former.map(|node| entry.former.filter(|_| is_starting).unwrap_or(node));
         let had_one_node = !is_starting;
-        let new = || {
-            former
-                .filter(|_| self.is_shared(address.into()))
-                .map(|node| Anycast::new(now, node, had_one_node))
+        let is_shared = |node| {
+            let has_address = |all: &Vec<IpNet>| all.binary_search(&address.into()).is_ok();
+            self.is_shared(address.into()) || node == self.me && self.unaccepted.values().any(has_address)
         };
+        let new = || former.filter(|&node| is_shared(node)).map(|node| Anycast::new(now, node, had_one_node));
         let Some(mut anycast) = known.or_else(new) else { return false };
         if let Some(node) = entry.chosen {
             anycast.choose(node, is_starting && entry.former.is_none());

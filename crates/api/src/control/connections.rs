@@ -33,20 +33,29 @@ impl Connections {
     /// Fills in `open`. A busy host has many sockets, so this is not for the control thread. `redirected` has the
     /// near and the far end of each connection that the host has translated from one of the addresses.
     pub fn count_sockets(mut self, redirected: &BTreeSet<[SocketAddr; 2]>) -> io::Result<Self> {
-        for table in ["/proc/net/tcp", "/proc/net/tcp6"].into_iter().filter(|_| !self.addresses.is_empty()) {
-            let file = match File::open(table) {
-                // A kernel without IPv6 has no table for it.
-                Err(error) if error.kind() == io::ErrorKind::NotFound && table.ends_with('6') => continue,
-                file => file?,
-            };
-            for line in BufReader::new(file).lines() {
-                let Some(ends) = open_ends(&line?) else { continue };
+        if !self.addresses.is_empty() {
+            each_open_socket(|ends| {
                 let is_served = self.addresses.binary_search(&ends[0].ip()).is_ok();
                 self.open += usize::from(is_served || redirected.contains(&ends));
-            }
+            })?;
         }
         Ok(self)
     }
+}
+
+/// Gives the near and the far end of each of the host's open TCP sockets, less those of its own clients.
+pub fn each_open_socket(mut visit: impl FnMut([SocketAddr; 2])) -> io::Result<()> {
+    for table in ["/proc/net/tcp", "/proc/net/tcp6"] {
+        let file = match File::open(table) {
+            // A kernel without IPv6 has no table for it.
+            Err(error) if error.kind() == io::ErrorKind::NotFound && table.ends_with('6') => continue,
+            file => file?,
+        };
+        for line in BufReader::new(file).lines() {
+            open_ends(&line?).map(&mut visit);
+        }
+    }
+    Ok(())
 }
 
 /// The near and the far end in a line of the kernel's table, if the socket is open and they have different addresses.

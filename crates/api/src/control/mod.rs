@@ -4,7 +4,7 @@
 //! `{"error": "..."}`. The answers are what `--json` prints. Later versions add fields and never rename any.
 
 mod client;
-mod connections;
+pub mod connections;
 pub mod errand;
 mod explanation;
 pub mod flows;

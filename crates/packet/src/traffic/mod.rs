@@ -17,12 +17,13 @@ mod standby;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use etherparse::PacketBuilder;
 use neap_core::{Detours, Ended, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Sender, Span, Time};
 use parking_lot::Mutex;
 
@@ -44,6 +45,7 @@ use crate::flow_label::FlowLabeller;
 use crate::fragments::Fragments;
 use crate::icmp;
 use crate::ip::{FIN, IpPacket, RST, SYN, Turned};
+use crate::prefix_table::PrefixTable;
 use crate::protection::Sessions;
 use crate::streams::{Counter, Ends};
 use crate::tenant::{Checker, Tenancy, Tenants};
@@ -194,6 +196,26 @@ impl Traffic {
     /// Takes up the connections that ran by standby gateways, from the last run's mirror. Gives those gateways.
     pub fn resume_diverted(&self, now: Time, mirrored: &[u8]) -> BTreeSet<NodeId> {
         self.diverted.restore(now, mirrored)
+    }
+
+    /// Notes a TCP connection that the host has to one of this node's anycast addresses, by its near and its far end.
+    /// It may be older than this node's notes, and idle ever since.
+    pub fn adopt_connection(&self, now: Time, table: &PrefixTable, [near, far]: [SocketAddr; 2]) {
+        let builder = match [far.ip(), near.ip()] {
+            [IpAddr::V4(from), IpAddr::V4(to)] => PacketBuilder::ipv4(from.octets(), to.octets(), 1),
+            [IpAddr::V6(from), IpAddr::V6(to)] => PacketBuilder::ipv6(from.octets(), to.octets(), 1),
+            _ => return,
+        };
+        let builder = builder.tcp(far.port(), near.port(), 0, 0).ack(0);
+        let mut segment = vec![0; builder.size(0)];
+        if builder.write_to_slice(&mut segment, &[]).is_ok()
+            && let Ok(segment) = IpPacket::parse(&mut segment)
+            && let Some((anycast, me)) = table.anycast(near.ip()).zip(table.me())
+            && let key = self.connection_key(&segment)
+            && self.connections.peek(key) != Some(me)
+        {
+            self.connections.serve(now, (key, &segment), (anycast, me), me);
+        }
     }
 
     /// An anycast connection goes by the outer headers, which are all that an ICMP error is sure to quote.

@@ -111,8 +111,9 @@ fn a_refused_flow_costs_the_others_of_its_class_no_copies() {
     (network[own].every, network[across].every) = (Span(503_003), Span(500));
     network.run_for(Span::secs(12));
     darken(&mut network);
+    let busy = stream(&mut network, (1, 1), (1, 4));
     network.run_for(Span::secs(1));
-    assert_eq!((network.lost(&[own]), network[across].arrived.len()), (0, 0));
+    assert_eq!((network.lost(&[own, busy]), network[across].arrived.len()), (0, 0));
 }
 
 #[test]

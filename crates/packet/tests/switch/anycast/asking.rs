@@ -1,6 +1,8 @@
 //! A LAN goes over from its gateway 1 to gateway 5, which must ask the servers 2, 3 and 4 who has its connections.
 
-use neap_core::{LinkId, NodeId, Span};
+use std::net::IpAddr;
+
+use neap_core::{LinkId, NodeId, Record, Span};
 use neap_packet::{DataPacket, SavedAnycast, Switch, View};
 
 use super::{ACK, ADDRESSES, FIN, Ingress, RST, SYN};
@@ -245,6 +247,35 @@ fn an_idle_connection_from_before_the_second_node_is_found_by_a_gateway_that_nev
         *fleet.node(5) = node(5, &[2, 4]);
         fleet.wait(60);
         assert_eq!(fleet.come_over(1, 20), [4]);
+    });
+}
+
+#[test]
+fn so_is_one_that_only_its_servers_kernel_remembers() {
+    in_fleets(|fleet| {
+        assert_eq!(fleet.open(1), 4);
+        let ends =
+            [(1, 80), (0, 1)].map(|(end, port)| (fleet.ends[end].parse::<IpAddr>().unwrap(), port).into());
+        let new = node(4, &SERVERS);
+        new.traffic.adopt_connection(new.now, new.directory.table(), ends);
+        *fleet.node(4) = new;
+        assert_eq!(fleet.come_over(1, 20), [4]);
+    });
+}
+
+#[test]
+fn servers_that_accept_only_their_clients_prefixes_still_know_their_connections() {
+    in_fleets(|fleet| {
+        for server in SERVERS {
+            *fleet.node(server) = node(server, &[server]);
+            let prefixes = ADDRESSES.map(|[_, it]| it.parse::<IpAddr>().unwrap().into()).into();
+            let record = Record { prefixes, ..Record::default() };
+            for other in SERVERS.into_iter().filter(|&it| it != server) {
+                fleet.node(server).directory.set_record(NodeId(other), Some(&record), |_| false);
+            }
+        }
+        fleet.wait(1);
+        assert_eq!((fleet.open(1), fleet.come_over(1, 20)), (4, vec![4]));
     });
 }
 
