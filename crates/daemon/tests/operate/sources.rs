@@ -83,7 +83,7 @@ fn announce_unheard(world: &World) {
 #[test]
 fn a_packet_that_outruns_its_record_waits_for_it_and_a_forged_one_waits_in_vain() {
     let _alone = alone();
-    let world = World::chain(3);
+    let world = World::filtering_at(1, 3, &[(1, 2), (2, 3)]);
     let listener = Listener::new(&world, 1);
     announce_unheard(&world);
     assert!(listener.hears_after(3, &format!("{SEVENS}:1"), || world.firewall(1, "input", "accept")));
@@ -98,7 +98,7 @@ fn a_packet_that_outruns_its_record_waits_for_it_and_a_forged_one_waits_in_vain(
 #[test]
 fn a_record_that_stays_away_is_not_blamed_on_the_configuration() {
     let _together = together();
-    let world = World::chain(3);
+    let world = World::filtering_at(1, 3, &[(1, 2), (2, 3)]);
     announce_unheard(&world);
     assert!(!Listener::new(&world, 1).hears(3, &format!("{SEVENS}:1")));
     world.until("the log says why", || world.read(1, "log").contains("has not reached this node"));
