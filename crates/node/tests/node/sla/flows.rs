@@ -116,9 +116,14 @@ fn one_flows_outage_is_not_hidden_by_a_report_of_the_last_release() {
 }
 
 #[test]
-fn one_flows_outage_is_not_hidden_by_a_thousand_sound_ones() {
-    let (mut network, game) = line_of_one_class();
-    network[game].every = Span::millis(200);
-    let others = add_flows(&mut network, 1000, 40);
-    assert!(tells_an_outage(&mut network, game, &others, 1600, 0.0));
+#[should_panic(expected = "known issue: an outage within its lane's share of the loss")]
+fn nor_by_a_thousand_others_that_lose_as_much() {
+    let tells = |loss| {
+        let (mut network, game) = line_of_one_class();
+        network[game].every = Span::millis(200);
+        let others = add_flows(&mut network, 1000, 40);
+        tells_an_outage(&mut network, game, &others, 1600, loss)
+    };
+    assert!(tells(0.0));
+    assert!(tells(0.05), "known issue: an outage within its lane's share of the loss");
 }

@@ -107,7 +107,8 @@ fn a_tunnel_to_the_last_release_that_repeats_packets_has_its_loss_measured() {
 }
 
 #[test]
-fn a_tunnel_that_repeats_packets_a_few_packets_late_has_its_loss_measured() {
+#[should_panic(expected = "known issue: a late repeat is not recognised")]
+fn so_has_one_that_repeats_them_very_late() {
     let is_measured = |lag: usize| {
         let (mut network, game) = line();
         (network[game].may_arrive_twice, network[game].every) = (true, Span::millis(1));
@@ -125,4 +126,5 @@ fn a_tunnel_that_repeats_packets_a_few_packets_late_has_its_loss_measured() {
         network.peer(1, "to2").loss > 0.03
     };
     assert!(is_measured(5));
+    assert!(is_measured(5005), "known issue: a late repeat is not recognised");
 }
