@@ -36,6 +36,11 @@ pub fn between(old: Option<&Policy>, new: &Policy) -> Vec<String> {
     if old.format != new.format {
         lines.push(format!("changes the format to {}", i64::from(new.format)));
     }
+    lines.extend(ranges_beyond(new, Some(old)).iter().map(|it| format!("adds the range {it}")));
+    lines.extend(ranges_beyond(old, Some(new)).iter().map(|it| format!("removes the range {it}")));
+    if old.exit_check != new.exit_check {
+        lines.push("changes `exit_check`".into());
+    }
     nodes(old, new, &mut lines);
     directories(old, new, &mut lines);
     named("class", [&old.classes, &new.classes], |it| &it.name, &mut lines);
@@ -48,6 +53,15 @@ pub fn between(old: Option<&Policy>, new: &Policy) -> Vec<String> {
     }
     named("tenant", [&old.tenants, &new.tenants], |it| &it.name, &mut lines);
     lines
+}
+
+/// The ranges of the policy that the other lacks. Those that are just a node's network, or one of `networks`, are left
+/// out, as they come and go with that.
+pub(super) fn ranges_beyond(policy: &Policy, other: Option<&Policy>) -> BTreeSet<IpNet> {
+    let networks =
+        policy.nodes.values().flat_map(Member::networks).chain(policy.origins.by_id.iter().copied());
+    let known = networks.chain(other.into_iter().flat_map(|it| it.ranges.iter().copied()));
+    &BTreeSet::from_iter(policy.ranges.iter().copied()) - &known.collect()
 }
 
 fn nodes(old: &Policy, new: &Policy, lines: &mut Vec<String>) {

@@ -14,6 +14,8 @@ use neap_core::NodeId;
 use super::survey::Survey;
 use crate::check::{Check, list};
 
+const PARTS: &str = "it would part the fleet, as no tunnels would lead";
+
 /// The lower id is first.
 type Pair = (u16, u16);
 
@@ -59,11 +61,7 @@ impl Shape {
             let reached = after.reach(start);
             let lost = Vec::from_iter(self.reach(start).difference(&reached).map(|&it| name(it)));
             if !lost.is_empty() {
-                return Some(format!(
-                    "it would part the fleet, as no tunnels would lead from {} to {}",
-                    name(start),
-                    list(&lost)
-                ));
+                return Some(format!("from {} to {}", name(start), list(&lost)));
             }
             covered.extend(reached.into_iter().filter(|_| after.relays.contains(&start)));
         }
@@ -108,9 +106,6 @@ pub fn check(survey: &Survey, new: &Policy, check: &mut Check) {
         )
     }));
 
-    let up =
-        survey.map.tunnels.iter().filter(|it| !it.down).filter_map(|it| Some(pair(it.from_id, it.to_id?)));
-    let up = BTreeSet::from_iter(up);
     let listed = BTreeSet::from_iter(new.legs(|_| true).map(|it| ends(&it)));
     let was_listed = BTreeSet::from_iter(held.iter().flat_map(|it| it.legs(|_| true)).map(|it| ends(&it)));
     // A tunnel that only the files know of stays, unless the directory takes over the encrypted ones of one of its ends.
@@ -118,16 +113,24 @@ pub fn check(survey: &Survey, new: &Policy, check: &mut Check) {
         let is_plain = [a, b].iter().any(|id| live.get(id).is_some_and(|it| it.key_start.is_none()));
         !was_listed.contains(&(a, b)) && (is_plain || keys(a).is_empty() && keys(b).is_empty())
     };
-    let kept = up.iter().copied().filter(|it| listed.contains(it) || stays_in_files(it));
     let added = held.map(|held| new_tunnels(Some(held), new)).unwrap_or_default();
-
     let nodes = BTreeSet::from_iter(live.keys().copied());
-    let relays = BTreeSet::from_iter(live.values().filter(|it| !it.never_transit).map(|it| it.id));
     let stays_a_relay = |id: &u16| directory.places.get(&NodeId(*id)).is_none_or(|it| it.transit);
-    let after = Shape::new(&nodes, relays.iter().copied().filter(stays_a_relay).collect(), kept.chain(added));
-    let before = Shape::new(&nodes, relays, up.iter().copied());
-    let starts = [survey.status.id].into_iter().chain(after.relays.iter().chain(&nodes).copied());
-    check.hazards.extend(before.parted(&after, starts, |id| survey.map.name(id)));
+    let parted = |drained_counts: bool| {
+        let up = survey.map.tunnels.iter().filter(|it| !it.down && (drained_counts || !it.drained));
+        let up = BTreeSet::from_iter(up.filter_map(|it| Some(pair(it.from_id, it.to_id?))));
+        let kept = up.iter().copied().filter(|it| listed.contains(it) || stays_in_files(it));
+        let relays = live.values().filter(|it| !it.never_transit && (drained_counts || !it.drained));
+        let relays = BTreeSet::from_iter(relays.map(|it| it.id));
+        let staying = relays.iter().copied().filter(stays_a_relay).collect();
+        let after = Shape::new(&nodes, staying, kept.chain(added.iter().copied()));
+        let before = Shape::new(&nodes, relays, up.iter().copied());
+        let starts = [survey.status.id].into_iter().chain(after.relays.iter().chain(&nodes).copied());
+        before.parted(&after, starts, |id| survey.map.name(id))
+    };
+    // What is drained may be about to stop, as its own check has counted on the other ways.
+    let undrained = || parted(false).map(|ends| format!("no undrained way would lead {ends}"));
+    check.hazards.extend(parted(true).map(|ends| format!("{PARTS} {ends}")).or_else(undrained));
 }
 
 /// The same by the two directories alone, as if all their nodes ran and all their tunnels were up.
@@ -139,5 +142,7 @@ pub fn on_paper(held: &Policy, new: &Policy) -> Option<String> {
     };
     let (before, after) = (shape(held, directories[0]), shape(new, directories[1]));
     let name = |id| Plain(&new.nodes[&NodeId(id)].name).to_string();
-    before.parted(&after, after.relays.iter().chain(&all).copied(), name)
+    before
+        .parted(&after, after.relays.iter().chain(&all).copied(), name)
+        .map(|ends| format!("{PARTS} {ends}"))
 }

@@ -1,4 +1,4 @@
-//! Finds the new networks that would draw the outer packets of `interface` tunnels into the overlay.
+//! Finds the new networks and ranges that would draw the outer packets of `interface` tunnels into the overlay.
 //!
 //! That ends the tunnels, so no later policy can spread to undo it. A node knows the endpoints of its kernel's tunnels.
 //! That of a tunnel in user space is unknown, but without NAT it is one of the addresses of the host at the far end.
@@ -13,13 +13,14 @@ use neap_config::policy::Policy;
 use neap_core::NodeId;
 use neap_packet::is_default;
 
+use super::changes::ranges_beyond;
 use super::survey::{Survey, around};
 use crate::check::{Check, list};
 
 struct Networks {
     /// Those that are routed already.
     live: BTreeSet<IpNet>,
-    /// Those that the policy adds or begins to allow, with the nodes that would announce each.
+    /// Those that the policy adds or begins to allow, with the nodes that would announce each. A range has none.
     new: BTreeMap<IpNet, BTreeSet<u16>>,
 }
 
@@ -40,6 +41,9 @@ impl Networks {
             if !live.contains(&network) && !is_default(network) {
                 new.entry(network).or_default().insert(id.0);
             }
+        }
+        for range in ranges_beyond(policy, survey.held.as_ref()) {
+            new.entry(range).or_default();
         }
         Self { live, new }
     }

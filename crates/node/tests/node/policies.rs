@@ -764,6 +764,27 @@ fn a_network_around_the_endpoints_of_interface_tunnels_must_be_meant() {
     assert!(fleet.refused("").contains("whether their `interface` tunnels end in a new network: node3"));
 }
 
+#[test]
+fn so_must_a_range_around_them_and_any_new_range_is_named() {
+    let mut fleet = Fleet::new(2, &[(1, 2)], false);
+    fleet.format = Some(2);
+    for node in 1..=2 {
+        let address: ipnet::IpNet = format!("172.16.{node}.1/24").parse().unwrap();
+        fleet.network[node].attached = [address.addr().into(), address.trunc()].into_iter().collect();
+        fleet.network[node].on_uplinks = vec![address.addr()];
+    }
+    fleet.network.start_all();
+    fleet.applied("");
+    let derived = fleet.inventory.clone();
+    let with = |range| format!("ranges = ['10.9.0.0/24', 'fd00:9::/64', '{range}']\n{derived}");
+    fleet.inventory = with("172.16.0.0/12");
+    assert!(fleet.refused("").contains("172.16.0.0/12 would end any `interface` tunnel to node1"));
+    fleet.inventory = format!("exit_check = ['20.0.0.1']\n{}", with("10.44.0.0/16"));
+    assert_eq!(fleet.applied("").changes, ["adds the range 10.44.0.0/16", "changes `exit_check`"]);
+    fleet.inventory = derived.clone();
+    assert_eq!(fleet.applied("").changes, ["removes the range 10.44.0.0/16", "changes `exit_check`"]);
+}
+
 const TWO_TENANTS: &str = "[[tenant]]\nname = 'a'\nprefixes = ['10.9.0.1', '10.9.0.3']\n[[tenant]]\nname = 'b'\nprefixes = ['10.9.0.2']\n";
 
 #[test]

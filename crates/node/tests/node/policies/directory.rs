@@ -324,6 +324,19 @@ fn a_tunnel_that_is_down_or_a_relay_that_is_not_there_joins_nothing() {
 }
 
 #[test]
+fn nor_does_one_that_is_drained_as_it_may_be_about_to_stop() {
+    for peer in [None, Some("node4")] {
+        let mut fleet = Fleet::directed(4, 4, &[(1, 2), (2, 4), (1, 3), (3, 4)]);
+        fleet.network.drain(2, peer);
+        fleet.network.run_for(Span::secs(5));
+        fleet.unset(&tunnel(3, 4));
+        assert!(fleet.refused("").contains("no undrained way would lead from node1 to node4"));
+        fleet.inventory = fleet.inventory.replace(&tunnel(2, 4), &tunnel(3, 4));
+        fleet.applied("");
+    }
+}
+
+#[test]
 fn parting_nodes_that_are_not_heard_is_unknown() {
     let mut fleet = Fleet::directed(4, 4, &CHAIN);
     fleet.set_cut(2, 3, true);
