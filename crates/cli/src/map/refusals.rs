@@ -1,4 +1,4 @@
-//! Finds what a gateway accepts, and the one that gets its traffic after a drain would refuse.
+//! Finds what a gateway accepts, and the one that gets its traffic after a drain would refuse or not deliver.
 //!
 //! It compares the two nodes' rules, and not their traffic, so a sender that is quiet counts as much as a busy one.
 
@@ -27,8 +27,15 @@ pub(super) fn check(daemon: &dyn Daemon, map: &FleetMap, successions: &Successio
     let (mut check, nodes) = (Check::default(), successions.keys().flatten().copied());
     let distrust = check.ask::<Distrust>(daemon, map, nodes, &Errand::Distrust, "which senders they accept");
     let tenants = BTreeMap::from_iter(map.nodes.iter().filter_map(|it| Some((it.id, it.tenants.as_ref()?))));
+    let wayless =
+        BTreeSet::from_iter(map.nodes.iter().flat_map(|node| node.wayless.iter().map(|&it| (node.id, it))));
     for (&ends, shared) in successions {
         let [gateway, heir] = ends.map(|it| map.name(it));
+        // A standby that translates the network has no route to it either, so this is only a doubt.
+        for prefix in shared.iter().filter(|&&it| ends.map(|id| wayless.contains(&(id, it))) == [false, true])
+        {
+            check.doubts.push(format!("{heir} may not deliver to {prefix}, as it has no route there"));
+        }
         let [Some(ours), Some(its)] = ends.map(|it| distrust.get(&it)) else { continue };
         let is_unchecked = |prefix: &IpNet| its.unchecked.iter().any(|it| it.contains(prefix));
         for (node, prefix) in only_refused_by([its, ours], ends).filter(|it| !is_unchecked(&it.1)) {

@@ -199,7 +199,8 @@ pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> 
         let mut by_heir = BTreeMap::<_, [f64; 2]>::new();
         for Heir { prefix, node, mbit: there, others, lost } in heirs {
             let back = replies.get(&(me, prefix, far)).copied().unwrap_or(0.0);
-            if there + back <= 0.0 {
+            // Only a client knows that the other exits fail its checks, so its word counts even if it is quiet.
+            if there + back <= 0.0 && (node != me || !is_default(prefix)) {
                 continue;
             }
             if node != me {

@@ -6,6 +6,8 @@ use neap_api::control::{Answer, Request};
 use neap_cli::check::Verdict;
 use neap_cli::map::turn::Turn;
 use neap_core::Span;
+use neap_host::{Facts, Faults};
+use neap_node::Input;
 
 use crate::network::{Network, Shaper, StreamId};
 use crate::tenants::relays::garble;
@@ -540,6 +542,19 @@ fn a_drain_changes_nothing_while_it_is_unknown_what_the_other_gateway_accepts() 
             assert!(verdict == Verdict::Unknown && words.contains(cause), "{words}");
         }
         assert!(!network[2].change_log.contains("drain"));
+    }
+}
+
+#[test]
+fn so_it_is_if_only_the_other_gateway_has_no_route_to_the_network() {
+    let (mut network, _) = beside_an_equal_gateway();
+    for (gateway, verdict) in [(3, Verdict::Unknown), (2, Verdict::Safe)] {
+        let faults = Faults { wayless: ["10.7.0.0/24".parse().unwrap()].into(), ..Faults::default() };
+        network.give(gateway, Input::Facts(Facts { faults, ..Facts::default() }.into()));
+        network.run_for(Span::secs(5));
+        let (found, words) = network.verdict(2, "drain --check");
+        assert_eq!(found, verdict, "{words}");
+        assert_eq!(words.contains("node3 may not deliver to 10.7.0.0/24"), gateway == 3, "{words}");
     }
 }
 

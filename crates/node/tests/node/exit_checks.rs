@@ -1,5 +1,6 @@
 //! A client (1) measures a near exit (2) and a far one (3) by `exit_check`.
 
+use neap_cli::check::Verdict;
 use neap_core::Span;
 
 use crate::network::Network;
@@ -96,4 +97,17 @@ fn an_exit_that_fails_is_no_reason_to_let_the_sound_one_be_drained() {
     set_way(&mut network, 2, TARGETS[0], 1.0);
     network.run_for(Span::secs(15));
     network.neap(3, "drain --check");
+}
+
+#[test]
+fn the_drain_of_an_exit_is_unsafe_while_a_quiet_client_finds_that_the_other_fails() {
+    let mut network = with_two_exits();
+    network.plug_delayed(&[(2, 3, 40)]);
+    [2, 3].into_iter().for_each(|exit| network.reload(exit));
+    network.run_for(Span::secs(20));
+    assert_eq!(network.verdict(2, "drain --check").0, Verdict::Safe);
+    set_way(&mut network, 3, TARGETS[0], 0.0);
+    network.run_for(Span::secs(15));
+    let (verdict, words) = network.verdict(2, "drain");
+    assert!(verdict == Verdict::Unsafe && words.contains("node1 and 0.0.0.0/0 has no other node"), "{words}");
 }
