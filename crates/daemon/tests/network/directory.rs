@@ -73,3 +73,50 @@ fn a_file_with_only_a_name_keys_and_a_seed_joins_and_comes_back_with_any_disk() 
     }
     assert!(world.status(3).is_some_and(|it| it.id == 3 && it.never_transit));
 }
+
+/// Host 2 is also the underlay's router. Node 1's only tunnel moves from there to node 3 while it is away.
+#[test]
+fn a_seed_inside_an_announced_network_stays_callable() {
+    let mut world = World::new(3, &[]);
+    world.wire(1, 2);
+    world.wire(2, 3);
+    world.run(1, "ip route add default via 192.168.12.2");
+    world.run(2, "sysctl -w net.ipv4.ip_forward=1");
+    world.run(3, "ip route add default via 192.168.23.2");
+    let [key, file, out, policy] =
+        ["key", "inventory", "out", "out/fleet.policy"].map(|kind| world.path(0, kind));
+    world.neap(1, &format!("keygen --signing {key:?}"));
+    let entry = |node, lines| {
+        let [socket, state, key] = ["sock", "state", "key"].map(|kind| world.path(node, kind));
+        format!(
+            "[[node]]\nname = 'node{node}'\npublic_key = '{}'\n{lines}\nconfig.control_socket = {socket:?}\n\
+             config.state_dir = {state:?}\nconfig.private_key_file = {key:?}\n",
+            world.key(node)
+        )
+    };
+    let nodes = [
+        entry(1, ""),
+        entry(2, "endpoint = '192.168.12.2'"),
+        entry(3, "endpoint = '192.168.23.3'\nconfig.announce = ['192.168.23.0/24']"),
+    ];
+    let roll_out = |world: &World, far: usize| {
+        let tunnels =
+            format!("tunnel = [{{ a = 'node1', b = 'node{far}' }}, {{ a = 'node2', b = 'node3' }}]");
+        let top = format!("networks = ['10.9.0.0/24']\npolicy.key = {key:?}\n{tunnels}\n");
+        fs::write(&file, top + &nodes.concat()).unwrap();
+        world.neap(1, &format!("fleet {file:?} --out {out:?}"));
+    };
+    roll_out(&world, 2);
+    for node in 1..=3 {
+        fs::copy(out.join(format!("node{node}.toml")), world.path(node, "toml")).unwrap();
+        world.start(node);
+        world.until("it answers", || world.status(node).is_some());
+    }
+    world.neap(3, &format!("apply {policy:?}"));
+    world.until("it has the network", || world.run(1, "ip route").contains("192.168.23.0/24 dev neap0"));
+    [1, 2].into_iter().for_each(|node| world.crash(node));
+    roll_out(&world, 3);
+    world.try_neap(3, &format!("apply --force --wait 0 {policy:?}")).unwrap_err();
+    world.start(1);
+    world.until("it is back", || world.status(1).is_some_and(|it| it.reachable == 1));
+}
