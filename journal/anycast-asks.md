@@ -25,8 +25,8 @@ The last of five silent nodes took 27 s. The search, the denials and a Bloom fil
 
 A Claude model that had not written the code found two regressions on real daemons. Both ended in a guess among several nodes that could not tell.
 
-- **Bug 1270.** Servers whose `accept` named only their clients never heard of each other, took no notes, and a change of gateway reset 20 connections of 20. An unaccepted announcement of one of its own addresses now makes that anycast for a node.
-- **Bug 1271.** A connection that had been idle since before the upgrade had no note anywhere. So the option of asking the kernel was half right: a node now reads its host's sockets once, when it begins to serve an anycast address.
+- **Bug 1270.** Servers whose `accept` named only their clients never heard of each other, took no notes, and a change of gateway reset 20 connections of 20. A refused announcement of one of its own addresses now makes that anycast for a node. The first fix knew only `accept`, and the same came back by `protect` (bug 1276).
+- **Bug 1271.** A connection that had been idle since before the upgrade had no note anywhere. So the option of asking the kernel was half right: a node now reads its host's sockets once, when it begins to serve an anycast address. That misses a service behind DNAT (bug 1277, open), which needs the same from the table of tracked connections.
 
 ## What was kept
 

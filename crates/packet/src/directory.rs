@@ -77,7 +77,7 @@ pub struct Directory {
     entries: HashMap<IpNet, Box<Entry>>,
     /// The prefixes with more than one announcer.
     shared: BTreeSet<IpNet>,
-    /// The single addresses that each node announces outside `accept`. One of this node's own among them is anycast.
+    /// The single addresses that each node announces and this one refuses. One of this node's own among them is anycast.
     unaccepted: BTreeMap<NodeId, Vec<IpNet>>,
     /// This node's former prefixes, and when the [`VACANCY`] of each ends.
     vacant: BTreeMap<IpNet, Time>,
@@ -323,8 +323,7 @@ impl Directory {
         roles.retain(|&prefix, role| {
             let Err(why) = check(prefix) else { return true };
             *role = Role::Forbidden.max(*role);
-            unaccepted
-                .extend((why == Refusal::NotAccepted && prefix == prefix.addr().into()).then_some(prefix));
+            unaccepted.extend((prefix == prefix.addr().into()).then_some(prefix));
             match why {
                 Refusal::Unroutable | Refusal::NotAccepted | Refusal::Protected => false,
                 Refusal::Attached => true,

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use neap_core::{LinkId, NodeId, Record, Span};
-use neap_packet::{DataPacket, SavedAnycast, Switch, View};
+use neap_packet::{DataPacket, Refusal, SavedAnycast, Switch, View};
 
 use super::{ACK, ADDRESSES, FIN, Ingress, RST, SYN};
 use crate::datagram;
@@ -264,19 +264,22 @@ fn so_is_one_that_only_its_servers_kernel_remembers() {
 }
 
 #[test]
-fn servers_that_accept_only_their_clients_prefixes_still_know_their_connections() {
-    in_fleets(|fleet| {
+fn servers_that_refuse_each_others_announcements_still_know_their_connections() {
+    let refuse = |fleet: &mut Fleet, why| {
         for server in SERVERS {
             *fleet.node(server) = node(server, &[server]);
             let prefixes = ADDRESSES.map(|[_, it]| it.parse::<IpAddr>().unwrap().into()).into();
             let record = Record { prefixes, ..Record::default() };
             for other in SERVERS.into_iter().filter(|&it| it != server) {
-                fleet.node(server).directory.set_record(NodeId(other), Some(&record), |_| false);
+                fleet.node(server).directory.set_checked_record(NodeId(other), Some(&record), |_| Err(why));
             }
         }
         fleet.wait(1);
         assert_eq!((fleet.open(1), fleet.come_over(1, 20)), (4, vec![4]));
-    });
+    };
+    for why in [Refusal::NotAccepted, Refusal::Protected, Refusal::Attached] {
+        in_fleets(|fleet| refuse(fleet, why));
+    }
 }
 
 #[test]
