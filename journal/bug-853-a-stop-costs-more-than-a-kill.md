@@ -12,3 +12,8 @@ A relay reports its drain once. The ingress leaves the detour only if the vector
 Reading showed one more way to waste the report: it can come between a grant and the move. Such a move is now given up (`no_flow_moves_onto_a_tunnel_that_has_failed_since_its_grant`).
 
 **Test.** `an_orderly_stop_darkens_no_flow_whose_detour_shares_the_relay_with_the_vector` gave 2.51 s before. With only the stop kept, seeds 81 to 83 now darken none of the 814, 1,915 and 787 flows that crossed the relay.
+
+**The rest of it (bug 1170).** On one of two fresh networks of `tidewell-faults`, one flow of 1,281 still stayed until the relay closed. Any later probe
+cleared the kept report, but "later" was measured against the earliest time at which the report could have been made, a second before it came.
+A refresh that had passed the relay just before its drain, and had waited for a hello on the way home, so undid the news that had overtaken it.
+Only a probe that was sent after the report had come clears it now. The test missed this with its 12 phases, as one in a hundred shows it. It has 300 now.

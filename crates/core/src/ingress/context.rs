@@ -20,6 +20,9 @@ pub(super) const REVIEW_EVERY: Span = Span::secs(8);
 /// vector's traffic, which asks nobody, has returned to the tunnel. It ends while enough of the settling
 /// window is left to finish the move.
 pub(super) const MEND_IS_NEWS: Range<Span> = Span::millis(1200)..Span::millis(4200);
+/// The time allowed for a notice to travel here. It is taken off the settling window that the notice reports,
+/// so that we never act after the window has closed.
+pub(super) const NOTICE_TAKES: Span = Span::secs(1);
 
 /// The state that all of this node's routes share.
 #[derive(Clone, Default)]

@@ -40,7 +40,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use self::baselines::Baselines;
-use self::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
+use self::context::{Context, MEND_IS_NEWS, NOTICE_TAKES, REVIEW_EVERY, SLOWEST_REFRESH};
 use self::faults::Victims;
 use self::monitor::Monitor;
 pub(crate) use self::monitor::answer_poll;
@@ -65,9 +65,6 @@ use crate::{DetourView, Flow, Metric, NodeId, PathId, Span, Time};
 const FASTEST_REFRESH: Span = Span::millis(500);
 /// How often the vector's metrics are compared with the map's shortest paths, to find slow flows.
 const COMPARE_EVERY: Span = Span::secs(3);
-/// The time allowed for a notice to travel here. It is taken off the settling window that the notice reports,
-/// so that we never act after the window has closed.
-const NOTICE_TAKES: Span = Span::secs(1);
 /// How often a negotiation looks whether the tunnels that lead to its destination have come into the map.
 const LOOK_FOR_LIST: Span = Span::millis(10);
 /// How long the answer to an operator's trace is reused before the path is traced again.

@@ -121,8 +121,8 @@ fn an_orderly_stop_darkens_no_flow_whose_detour_shares_the_relay_with_the_vector
         wide("c", "z", 2),
         wide("a", "z", 30),
     ]);
-    for phase in 0..12 {
-        let stop = json!([on_node(20.0 + 0.25 * f64::from(phase), "stop", "relay")]);
+    for phase in 0..300 {
+        let stop = json!([on_node(20.0 + 0.01 * f64::from(phase), "stop", "relay")]);
         let report = run(&scenario(30, tunnels.clone(), vec![flow("a", "z", 10.0); 3].into(), stop));
         assert_eq!(report.outage_s.all.max, 0.0, "phase {phase}: {report}");
     }

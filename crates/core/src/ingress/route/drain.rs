@@ -8,7 +8,7 @@
 //! before the vector has found that way, so it is kept, and acted on then.
 
 use super::{Path, Route, carried};
-use crate::ingress::context::Context;
+use crate::ingress::context::{Context, NOTICE_TAKES};
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::crosses;
 use crate::link::{FAILED, LAST_RESORT};
@@ -27,9 +27,17 @@ const LOOK_EVERY: Span = Span::millis(200);
 /// A report of a tunnel that is a last resort, which was made no earlier than `since`.
 #[derive(Clone, Debug)]
 pub(super) struct Drained {
-    pub since: Time,
+    since: Time,
     owner: NodeId,
     hop: Hop,
+}
+
+impl Drained {
+    /// Whether a probe that was `sent` then has surely seen the tunnel after the report was made. An earlier one may have
+    /// passed just before the drain, and been overtaken by the report on its way home.
+    pub fn is_outdated_by(&self, sent: Time) -> bool {
+        sent > self.since + NOTICE_TAKES
+    }
 }
 
 impl Route {

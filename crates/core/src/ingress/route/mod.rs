@@ -279,7 +279,7 @@ impl Route {
                 self.release_pins(node);
             }
         } else if whole && is_same(&path.steps, &seen) {
-            path.drained.take_if(|it| it.since < sent);
+            path.drained.take_if(|it| it.is_outdated_by(sent));
             seen.iter()
                 .zip(hops)
                 .for_each(|(step, hop)| self.hear_report(node, sent, step.tunnel.owner, hop));
