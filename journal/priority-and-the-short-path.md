@@ -48,3 +48,8 @@ The mean that remains comes from networks with cross traffic, shared uplinks or 
 
 My guess had been the tolls. It was the quota, whose margin came on top of the noise that the owner already adds to its load.
 These four runs end with a second of no load, which takes 1.5 points off each.
+
+The tolls had a part after all. In the simulator, with calls of 0.3 s, the looser quota *lowered* the load from 80% to 72%: the path lost its rank
+more often, and ran empty before the next report. So a route that is mostly calls now leaves its own load out of the ranking, as its quota
+bounds that. The simulator is then over 80%. Real daemons gave 77% in one more run, so with calls that large the aim of 80% is still missed.
+With streams of 30 s they gave 81%, and with games, smaller calls and backups 89%.

@@ -77,6 +77,19 @@ fn new_games_start_on_a_short_path_that_lower_priorities_keep_full() {
 }
 
 #[test]
+fn short_calls_keep_the_short_path_full_and_games_stay_on_it() {
+    for from in ["a", "near"] {
+        let games = sessions(30, from, 0.3, "high", [0.0, 1000.0]);
+        let (report, fullness) = at_peak(&[games, sessions(30, "a", 5.0, "low", [30.0, 0.3])]);
+        let high = report.high.unwrap();
+        assert!(
+            high.excess_ms.p99 < 1.0 && high.raw_loss < 1e-3 && fullness > 0.8,
+            "{fullness} full: {report}"
+        );
+    }
+}
+
+#[test]
 fn flows_that_are_all_of_high_priority_share_the_paths_like_any_others() {
     let (report, fullness) = at_peak(&[
         sessions(25, "a", 3.0, "high", [0.0, 20.0]),

@@ -124,8 +124,15 @@ impl Route {
             id == PathId::VECTOR
                 || whole && !copies_vector && node.now - path.used < self.kept_unused(node, path)
         };
-        let open = self.paths.iter().filter(is_open);
-        open.map(|(&id, path)| (id, self.hops_with(path, flows, 0.0).collect())).collect()
+        // A quota stops calls as they start. Were the path to lose its rank for their load, it would run empty before the next report.
+        let is_mostly_calls = self.is_mostly_calls(flows);
+        let hops = |path: &Path| match is_mostly_calls && path.quotas.is_some() {
+            true => {
+                path.hops.iter().map(|hop| Hop { firm: (hop.firm - path.sent).max(0.0), ..*hop }).collect()
+            }
+            false => self.hops_with(path, flows, 0.0).collect(),
+        };
+        self.paths.iter().filter(is_open).map(|(&id, path)| (id, hops(path))).collect()
     }
 
     /// Ranks the `open` paths for a new flow of this priority and rate. Each comes with whether that flow would overflow it.

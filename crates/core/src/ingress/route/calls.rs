@@ -49,15 +49,19 @@ impl Route {
         self.calls.map(|calls| calls.rates / calls.count)
     }
 
+    /// Whether most of the `flows` are replaced within seconds.
+    pub(super) fn is_mostly_calls(&self, flows: &[Flow]) -> bool {
+        self.calls.is_some_and(|calls| calls.turnover > flows.iter().map(|flow| flow.rate).sum())
+    }
+
     /// The most that new flows can be said to have added to any tunnel since the route's last change.
     ///
-    /// If most of the `flows` are replaced within seconds and the route's paths have room for them all, that is what
+    /// If the `flows` are mostly calls and the route's paths have room for them all, that is what
     /// they have added to the route as a whole. The rest has only been placed badly, and the quotas put that right.
     pub(super) fn most_growth(&self, flows: &[Flow]) -> Rate {
         let total: Rate = flows.iter().map(|flow| flow.rate).sum();
         let before: Rate = self.paths.values().map(|path| path.baseline).sum();
-        let is_brief = self.calls.is_some_and(|calls| calls.turnover > total);
-        if is_brief && self.quotas_hold(total) { total - before } else { Rate::INFINITY }
+        if self.is_mostly_calls(flows) && self.quotas_hold(total) { total - before } else { Rate::INFINITY }
     }
 
     /// For how long the detour is offered to new flows after it last had one.

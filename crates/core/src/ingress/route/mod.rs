@@ -120,6 +120,8 @@ pub(super) struct Path {
     drained: Option<Box<Drained>>,
     /// See [`quota`].
     quotas: Option<ByPriority<u64>>,
+    /// What the route sent on the path when those were set.
+    sent: Rate,
     /// Set for a detour that only copies the vector's path, until this time. See [`Route::must_pin`].
     pinned_until: Option<Time>,
 }

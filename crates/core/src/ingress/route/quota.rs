@@ -69,8 +69,8 @@ impl Route {
         if self.calls.is_some() && hops.iter().all(|hop| hop.capacity == 0.0) {
             return;
         }
-        let quotas = is_limited(hops).then(|| {
-            let own = self.sent_on(node, id, flows);
+        let own = is_limited(hops).then(|| self.sent_on(node, id, flows));
+        let quotas = own.map(|own| {
             ByPriority::from_fn(|priority| {
                 let (sizes, measured) =
                     (self.flow_sizes(node, flows, priority), hops.iter().filter(|hop| hop.measured));
@@ -81,7 +81,7 @@ impl Route {
                 old.filter(|old| old.abs_diff(quota) <= old / STEP).unwrap_or(quota.max(1))
             })
         });
-        self.paths.entry(id).and_modify(|path| path.quotas = quotas);
+        self.paths.entry(id).and_modify(|path| (path.quotas, path.sent) = (quotas, own.unwrap_or(0.0)));
     }
 }
 
