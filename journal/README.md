@@ -61,6 +61,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Two causes of the search's failures of Locality and Repair](deferred-paths-and-paced-loss.md)
 - [Checking paths from end to end (bugs 298 and 161)](paths-end-to-end.md)
 - [Classes](classes.md), and [who gets the short path](priority-and-the-short-path.md) (bugs 1160 and 1161)
+- [Bug 1167: flows that are larger than any line](bug-1167-flows-larger-than-any-line.md)
 - [Bug 1163: a relay that zeroes bytes](bug-1163-relay-that-zeroes-bytes.md)
 - [Leaves](leaves.md)
 - [Bugs 515 to 518: a connection that backs off, and wrong figures from the far end](bug-515-connection-backs-off-on-a-dark-path.md)

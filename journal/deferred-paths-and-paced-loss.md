@@ -43,3 +43,9 @@ On 3,000 seeds from 9500000, this fix changed no count. With both, Locality went
 - Seed 9604833 has a tunnel that others flood, among several lossy ones. Why its other draws fail is not known.
 - Seven of the 17 networks that broke Locality fail at least 7 of 10 draws under both 0.3.0 and the build before these fixes. In five, the flow is under 2 ms too slow and crosses a line of 20 Mbit/s.
   The likely causes are that costs leave out a large packet's time on the wire, and our own share of a short queue.
+
+## Later: two deletions that failed
+
+An ablation on random networks found that the wait for a deferred path and the lingering of claims buy nothing. Both were deleted, and both had to come back.
+Without lingering, `spill-onto-a-recovering-tunnel` and `crowd-in-a-triangle` break their verdicts. Without the wait, the flow of
+`a_flow_saves_its_move_for_a_far_shorter_tunnel_that_its_relay_has_just_left` stays over five times as slow as it could be from 20 s to 97 s, which is longer than Locality allows.

@@ -14,7 +14,7 @@ use super::refusals::{ALIKE, Refusals};
 use super::steps::{URGENT, crosses};
 use crate::link::{BULK_SHARE, FAILED, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
-use crate::owner::room::{BULK_GAIN, FAR_GAIN};
+use crate::owner::room::{BRIM, BULK_GAIN, FAR_GAIN, FILL};
 use crate::wire::{Elasticity, Hop};
 use crate::{Flow, FlowId, Metric, NodeId, PathId, Priority, Rate};
 
@@ -51,8 +51,9 @@ pub(super) struct Move {
     /// The move's harm or, for bulk, the new path's worth, as in [`Lot::value`](crate::wire::Lot::value). For
     /// a shortcut it is the gain, in the units of harm.
     pub value: f64,
-    /// For a bulk flow, the least that each tunnel on the new path must be worth to it.
-    pub least_worth: Rate,
+    /// The smallest grant that is of use, which as a rule is the flow's rate. For a bulk flow, it is the least that each
+    /// tunnel on the new path must be worth to it.
+    pub least: Rate,
 }
 
 impl Move {
@@ -90,6 +91,8 @@ pub(super) struct Planner<'a> {
     /// The firm load and the number of bulk flows that the moves so far add to each tunnel.
     added: BTreeMap<Tunnel, (Rate, u16)>,
     pub moves: Vec<Move>,
+    /// What the moves of earlier plans, which have been granted room, will take off each tunnel.
+    pub relieved: BTreeMap<Tunnel, Rate>,
     /// No flow may go to a tunnel with a hole, even one that it would pass, unless it crosses that tunnel already.
     pub avoids_holes: bool,
     /// Nor may a flow go to a tunnel that is suspected of being dark for it.
@@ -139,6 +142,7 @@ impl<'a> Planner<'a> {
             steady,
             added: BTreeMap::new(),
             moves: Vec::new(),
+            relieved: BTreeMap::new(),
             avoids_holes: false,
             faults: None,
             settled: None,
@@ -285,7 +289,9 @@ impl<'a> Planner<'a> {
                     this.way_round(&flow, &full, swells)
                         .or_else(|| is_careful.then(|| this.way_round(&flow, &full, Vec::new()))?)
                 });
-            let Some((to, pressing, swells)) = found else {
+            let whole = found.map(|way| (way, flow.rate));
+            let in_part = || this.idle_line(&flow, &full).map(|(to, least)| ((to, true, Vec::new()), least));
+            let Some(((to, pressing, swells), least)) = whole.or_else(in_part) else {
                 stuck.insert(this.kind(&flow), flow.rate);
                 return None;
             };
@@ -298,16 +304,7 @@ impl<'a> Planner<'a> {
             relieves
                 .iter()
                 .for_each(|&tunnel| _ = wanted.entry(tunnel).and_modify(|it| it.rate -= flow.rate));
-            Some(Move {
-                flow,
-                to,
-                elasticity: elasticity(&flow),
-                pressing,
-                relieves,
-                swells,
-                value,
-                least_worth: 0.0,
-            })
+            Some(Move { flow, to, elasticity: elasticity(&flow), pressing, relieves, swells, value, least })
         });
         self.flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
     }
@@ -359,6 +356,34 @@ impl<'a> Planner<'a> {
             .or_else(|| full.chunks(1).filter(overflows).find_map(|one| round(one, true)))
     }
 
+    /// For a flow that fits nowhere, finds a way off an overflow by tunnels that are idle, or have room for it. The
+    /// tunnel that it leaves must be full without it, and it must get clearly more through than it does now. So every such
+    /// move raises what is delivered, and the moves come to an end. Returns the path and the least grant that is of use.
+    fn idle_line(&self, flow: &Flow, full: &[Tunnel]) -> Option<(Arc<[Step]>, Rate)> {
+        let stays_full = |&tunnel: &Tunnel| {
+            let planned = self.moves.iter().filter(|it| it.relieves.contains(&tunnel)).map(|it| it.flow.rate);
+            let leaving = flow.rate + planned.sum::<Rate>() + self.relieved.get(&tunnel).unwrap_or(&0.0);
+            self.hop(tunnel).filter(|hop| hop.firm - leaving >= FILL * hop.capacity)
+        };
+        let fullness = full.iter().filter_map(stays_full).map(|hop| hop.fullness()).reduce(f64::max)?;
+        let wanted = Some(BULK_GAIN * flow.rate / fullness).filter(|&it| it < flow.rate && !flow.elastic)?;
+        let idle_room = |tunnel| {
+            let hop = self.hop(tunnel)?;
+            Some(hop.room(Elasticity::Elastic, BRIM)).filter(|&room| room >= wanted.max(FILL * hop.capacity))
+        };
+        let admits = |tunnel| match idle_room(tunnel) {
+            _ if full.contains(&tunnel) => false,
+            Some(room) => {
+                let least = ALIKE * room.min(flow.rate);
+                self.passes(flow, tunnel) && !self.refusals.bars(tunnel, (elasticity(flow), true), least)
+            }
+            None => self.has_room(flow, (true, 0.0), tunnel),
+        };
+        let to = self.search(Metric::INFINITE, true, admits)?;
+        let room = to.iter().filter_map(|step| idle_room(step.tunnel)).fold(flow.rate, Rate::min);
+        Some((to, ALIKE * room))
+    }
+
     /// Plans moves that take up to the `wanted` rate of bulk flows off each tunnel, to paths that are worth
     /// clearly more to them. The lowest priority goes first.
     pub fn spread(&mut self, mut wanted: BTreeMap<Tunnel, Rate>) {
@@ -383,7 +408,7 @@ impl<'a> Planner<'a> {
                 false => this.hop(tunnel).map(|hop| hop.worth(hop.bulk_flows.saturating_add(1))),
             };
             let near = length(from) + length(from).plain().max(BULK_DETOUR);
-            let (to, least_worth) = [(FAR_BETTER, near), (BULK_GAIN, near), (FAR_GAIN, Metric::INFINITE)]
+            let (to, least) = [(FAR_BETTER, near), (BULK_GAIN, near), (FAR_GAIN, Metric::INFINITE)]
                 .into_iter()
                 .find_map(|(gain, under)| {
                     let least = (gain * present).max(1.0);
@@ -406,7 +431,7 @@ impl<'a> Planner<'a> {
                 relieves: vec![bottleneck],
                 swells: Vec::new(),
                 value,
-                least_worth,
+                least,
             })
         });
     }
@@ -497,7 +522,7 @@ impl<'a> Planner<'a> {
                 relieves,
                 swells: Vec::new(),
                 value,
-                least_worth: 0.0,
+                least: claimed.rate,
             })
         });
         self.flows.reverse();

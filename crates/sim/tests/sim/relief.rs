@@ -317,3 +317,22 @@ fn idle_detours_make_space_for_the_one_that_an_overflow_needs() {
     assert!(loss(14) < 0.03);
     assert!(loss(15) < 0.03, "known issue: idle detours take all of a route's places");
 }
+
+#[test]
+fn flows_that_are_larger_than_any_line_spread_over_the_idle_ones_and_stay_there() {
+    let tunnels = [("a", "b", 20), ("a", "x", 5), ("x", "b", 17), ("a", "y", 5), ("y", "b", 19)];
+    let tunnels = tunnels.map(|(a, b, delay_ms)| crate::tunnel(a, b, delay_ms));
+    for (count, lines) in [(2, 2.0), (6, 3.0)] {
+        let flows = vec![json!({"from": "a", "to": "b", "rate_mbit": 105, "start_s": 15}); count];
+        let report = run(&scenario(150, tunnels.to_vec().into(), flows.into(), json!([])));
+        let delivered_mbit = (1.0 - report.overall.unwrap().raw_loss) * 105.0 * count as f64;
+        assert!(delivered_mbit > 95.0 * lines && report.last_minute.moves == 0, "{count} flows: {report}");
+        assert!(
+            report
+                .series
+                .tunnels
+                .iter()
+                .any(|it| (&*it.from, &*it.to) == ("a", "b") && it.load[100] > Some(0.9))
+        );
+    }
+}

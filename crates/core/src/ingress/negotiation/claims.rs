@@ -225,7 +225,7 @@ impl Claims {
             !it.relieves.is_empty() || new.all(|(_, hop)| holds_bursts(hop, &it.flow))
         };
         for it in moves.into_iter().filter(passes) {
-            if granted > 0.0 && (elasticity == Elasticity::Bulk || granted >= ROUNDING * it.flow.rate) {
+            if granted > 0.0 && (elasticity == Elasticity::Bulk || granted >= ROUNDING * it.least) {
                 granted -= it.flow.rate;
                 self.tickets.insert(it.flow.id, probe.ticket);
                 self.secured.push((it, probe.hops.clone()));
@@ -267,7 +267,7 @@ fn first_began(moves: &[Move]) -> Time {
 }
 
 fn lightest(moves: &[Move]) -> Rate {
-    moves.iter().map(|it| it.flow.rate).fold(Rate::INFINITY, Rate::min)
+    moves.iter().map(|it| it.least).fold(Rate::INFINITY, Rate::min)
 }
 
 /// A mask with a bit for each step of `to`, set if `from` does not cross that tunnel. Only those tunnels are
@@ -290,9 +290,9 @@ pub(super) fn batches(moves: &[Move]) -> impl Iterator<Item = &[Move]> {
 }
 
 pub(super) fn claim_for(batch: &[Move], fresh: u64) -> Claim {
-    let Move { elasticity, pressing, least_worth, .. } = batch[0];
+    let Move { elasticity, pressing, least, .. } = batch[0];
     let (rate, least) = match elasticity {
-        Elasticity::Bulk => (least_worth.max(1.0), least_worth),
+        Elasticity::Bulk => (least.max(1.0), least),
         _ => (batch.iter().map(|it| it.flow.rate).sum(), lightest(batch)),
     };
     let gain = batch.iter().map(Move::gain).fold(f64::INFINITY, f64::min);
@@ -334,7 +334,7 @@ mod tests {
             relieves: vec![Tunnel { owner: ME, link: LinkId(0) }],
             swells: Vec::new(),
             value: 1.0,
-            least_worth: 0.0,
+            least: 10.0,
         }
     }
 

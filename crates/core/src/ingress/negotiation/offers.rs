@@ -245,6 +245,7 @@ impl Offers {
                 firm.insert(tunnel, Relief { rate: excess, most_harm: f64::INFINITY, highest });
             }
         }
+        planner.relieved = firm.keys().map(|&tunnel| (tunnel, relief(tunnel))).collect();
         planner.shed(firm, &harms);
         planner.spread(bulk);
     }
