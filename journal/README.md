@@ -45,6 +45,8 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Detours chosen at the ingress](detours.md)
 - [Why shedding stalled, and what a change must finish](negotiation.md)
 - [The hold, and what excuses a route from it](hold-and-excuses.md)
+- [The hold yields to the underlay](the-hold-yields-to-the-underlay.md)
+- [A relay in a crash loop, and a paused clock](bug-1165-a-relay-in-a-crash-loop.md)
 - [Repair without asking the destination](repair-by-ranks.md)
 - [Spreading prefixes without a version number](records.md)
 - [Asking the whole fleet](census.md)
@@ -86,6 +88,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Spikes, jitter and slow hosts](steady-cost.md)
 - [Capacity is what is left for us](capacity-left-for-us.md)
 - [A capacity must be right the first time](capacity-on-first-asking.md)
+- [Evidence has ranks](evidence-has-ranks.md)
 - [Pacing, and bulk TCP in the market](pacing.md)
 - [False capacities on fast links](false-capacities-on-fast-links.md)
 - [One model for a link: room and pace](room-and-pace.md)

@@ -47,6 +47,8 @@ pub(crate) struct Scratch {
     /// Probes and notices that wait to be handled. Each has the link that it came by, or `None` if it began
     /// at this node.
     pub inbox: VecDeque<(Option<LinkId>, Message)>,
+    /// The links that have become longer, and since when, until the ingresses of their detours have been told.
+    pub lengthened: Vec<(LinkId, Time)>,
     /// When the cached readings below were last thrown away.
     read: Time,
     /// This node's running flows, sorted by destination and then heaviest first.

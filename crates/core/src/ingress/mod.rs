@@ -348,6 +348,7 @@ impl Ingress {
             self.monitor.tick(node, &mut self.cx.probes);
             self.baselines.tick(node);
             self.find_protected(node);
+            self.review_lifted(node);
         }
         if now < self.next_comparison || !node.vector.law.detours {
             return;
@@ -513,6 +514,28 @@ impl Ingress {
         });
         for dest in waiting.collect::<Vec<_>>() {
             self.with(node, dest, |_, _, _| {});
+        }
+    }
+
+    pub fn hear_lengthened(&mut self, node: &mut Node<'_>, tunnel: Tunnel, age: Span) {
+        let since = Time(node.now.0.saturating_sub((age + NOTICE_TAKES).0));
+        self.entries.values().for_each(|entry| entry.route.hear_lengthened(node, tunnel, since));
+        self.review_lifted(node);
+    }
+
+    /// Has the routes whose holds a shift has lifted look for shorter paths at once.
+    fn review_lifted(&mut self, node: &mut Node<'_>) {
+        let now = node.now;
+        let is_due = |it: &Entry| {
+            it.route.has_detours() && it.negotiation.is_none() && now - it.reviewed >= SLOWEST_REFRESH / 2
+        };
+        let lifted =
+            self.entries.iter().filter(|(dest, it)| node.vector.is_lifted(now, **dest) && is_due(it));
+        for dest in lifted.map(|it| *it.0).collect::<Vec<_>>() {
+            self.with(node, dest, |entry, node, cx| {
+                (entry.negotiation, entry.reviewed) =
+                    (Some(Negotiation::review(node, cx, &entry.route)), now);
+            });
         }
     }
 

@@ -14,7 +14,7 @@ use super::steps::URGENT;
 use crate::link::{FAILED, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, RECENT_MAP, is_longer};
 use crate::node::Node;
-use crate::vector::{Urgency, margin, spans_last_resort};
+use crate::vector::{Urgency, is_large_gain, margin, spans_last_resort};
 use crate::{LinkId, NodeId, Span, Time};
 
 /// How soon a route is looked at again if it waits for a neighbour to become feasible and no answer comes, or could
@@ -98,7 +98,7 @@ impl Prospect {
         // to the best of several similar tunnels and overflow it.
         // A path that has failed is also left at once for one that is less bad, which may carry all the traffic.
         let has_failed = node.vector.metric(dest) > FAILED;
-        let is_large = gain.0 > best.metric.plain().0 / 8;
+        let is_large = is_large_gain(gain, best.metric);
         let prompt = settling && is_large || has_failed && fleeing;
         let mut dwell = if prompt { Span::ZERO } else { law.dwell };
         if !settling && best.metric > NEARLY_FAILED && node.vector.hold_left(now, dest) > Span::ZERO {

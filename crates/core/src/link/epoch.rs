@@ -10,6 +10,7 @@ use super::delay::Delay;
 use super::liveness::{HELLO_INTERVAL, Liveness};
 use super::rest::Rest;
 use super::sample::{Diagnosis, Mark, Sample, Sampler, Sent};
+use super::shift::{Setting, Shift, Shifts, Trip};
 use super::slew::Slew;
 use crate::wire::{Echo, Hello};
 use crate::{Arrival, Count, Port, Span, Time};
@@ -37,6 +38,9 @@ pub(crate) struct Epoch {
     pub cost: Cost,
     pub(super) slew: Slew,
     busy_delay: BusyDelay,
+    shifts: Shifts,
+    /// A shift that the next review is to report.
+    pub shift: Option<Shift>,
     pub arriving_train: Arrivals,
     pub sender: SegmentSender,
     pub receiver: SegmentReceiver,
@@ -98,6 +102,8 @@ impl Epoch {
             cost: Cost::new(now, rtt),
             slew: Slew::default(),
             busy_delay: BusyDelay::default(),
+            shifts: Shifts::new(Trip { at: now, rtt, outbound }),
+            shift: None,
             arriving_train: Arrivals::default(),
             sender: SegmentSender::default(),
             receiver: SegmentReceiver::default(),
@@ -186,9 +192,9 @@ impl Epoch {
         let ((left, sent), echo) = echoed?;
         self.echoed = now;
         let held = Span(hello.stamp.wrapping_sub(echo.arrived).into());
-        let shortest = self.delay.base() - (band(self.delay.base() / 2) + self.delay.jitter() * 2);
-        let trip = round_trip(hello, now)
-            .filter(|&(rtt, _)| outage.is_none() && !self.slew.doubts(now, held, shortest - rtt));
+        let trip = round_trip(hello, now).filter(|&(rtt, _)| {
+            outage.is_none() && !self.slew.doubts(now, left, held, self.shortest_trip() - rtt)
+        });
         let queue = trip.and_then(|(rtt, outbound)| {
             let base = self.delay.base();
             let queue = self.delay.sample(
@@ -205,6 +211,7 @@ impl Epoch {
         capacity.trip_jitter = self.delay.jitter();
         self.queue = queue.unwrap_or(self.queue);
         let sample = self.sampler.advance(Mark { left, sent, echo, queue: self.queue });
+        let sample = sample.map(|sample| capacity.without_trial_cars(sample));
         let judged = sample.map(|sample| match () {
             () if Some(sample.began) >= outage => {
                 (sample, capacity.observe(now, sample, hello.overrun, self.delay.rtt()))
@@ -212,7 +219,14 @@ impl Epoch {
             () if hello.overrun || capacity.may_be_full(now) => (sample, Diagnosis::Unknown),
             () => (sample, Diagnosis::Path),
         });
-        if let Some(queue) = queue {
+        if let Some((queue, (rtt, outbound))) = queue.zip(trip) {
+            let setting = Setting {
+                jitter: self.delay.jitter(),
+                is_loaded: capacity.may_be_full(now) || self.neighbour_saturated,
+                packets: sample.map(|it| it.all).unwrap_or_default(),
+                usual_loss: capacity.usual_loss(),
+            };
+            self.shift = self.shifts.observe(Trip { at: now, rtt, outbound }, setting).or(self.shift);
             let (least, delay, jitter) =
                 (self.delay.base() / 2, self.delay.one_way(queue), self.delay.jitter());
             // News makes hosts run late. So a delay that this host's lateness can explain must not raise the
@@ -239,6 +253,11 @@ impl Epoch {
             self.cost.sample(now, met);
         }
         judged
+    }
+
+    /// The shortest round trip that jitter explains.
+    pub fn shortest_trip(&self) -> Span {
+        self.delay.base() - (band(self.delay.base() / 2) + self.delay.jitter() * 2)
     }
 
     pub fn has_sent_data(&self) -> bool {

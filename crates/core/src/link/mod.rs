@@ -21,6 +21,7 @@ mod liveness;
 mod observed;
 mod rest;
 mod sample;
+mod shift;
 mod shun;
 mod slew;
 
@@ -37,6 +38,7 @@ pub(crate) use health::{NEARLY_FAILED, hole_penalty, loss_penalty};
 pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 pub use observed::Observed;
+pub(crate) use shift::Shift;
 pub(crate) use shun::LONGEST_SHUN;
 
 use self::capacity::{Capacity, LIGHT};
@@ -117,6 +119,7 @@ pub(crate) struct Link {
 pub(crate) struct Review {
     /// When the link failed or resumed, if it has. Either is a change of topology.
     pub changed_at: Option<Time>,
+    pub shift: Option<Shift>,
     pub new_condition: Option<Condition>,
     /// The link has been silent for unusually long, and will be suspended if that goes on.
     pub suspect: bool,
@@ -268,7 +271,9 @@ impl Link {
                     epoch.liveness.beat(arrival.at);
                 }
             }
-            if let Some((rtt, outbound)) = epoch::round_trip(hello, arrival.at) {
+            // A shorter one is a fall that the epoch has not believed.
+            let trip = epoch::round_trip(hello, arrival.at).filter(|it| it.0 >= epoch.shortest_trip());
+            if let Some((rtt, outbound)) = trip {
                 let (base, jitter) = (epoch.delay.base().min(rtt), epoch.delay.jitter());
                 self.observed.hear_round_trip(rtt, base);
                 let queue = if hello.saturated { rtt - base } else { Span::ZERO };
@@ -276,9 +281,9 @@ impl Link {
                 if !self.skew.sample(arrival.at, Exchange { outbound, rtt, base, jitter }, hello.clock) {
                     epoch.slew.clocks_were_unsound(arrival.at);
                 }
-                if epoch.slew.asks(arrival.at) {
-                    self.capacity.hurry_hello(arrival.at);
-                }
+            }
+            if epoch.slew.asks(arrival.at) {
+                self.capacity.hurry_hello(arrival.at);
             }
         }
     }
@@ -573,6 +578,7 @@ impl Link {
     /// before reading the cost.
     pub fn review(&mut self, now: Time, host: Host) -> Option<Review> {
         self.host = host;
+        let shift = self.epoch.as_mut()?.shift.take();
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
         self.capacity.slow = epoch.sender.budget.seems_slow(now);
         self.capacity.has_hole = self.health.fits().is_some();
@@ -615,6 +621,7 @@ impl Link {
         };
         Some(Review {
             changed_at: changed_at.max(self.failed_at.take()),
+            shift,
             new_condition: (condition != was).then_some(condition),
             suspect: epoch.liveness.is_suspect(now),
         })
@@ -645,7 +652,10 @@ impl Link {
             () if self.shun.remaining(now) > Span::ZERO || self.health.is_on_probation(now) => SHUNNED,
             () => Metric::ZERO,
         };
-        epoch.cost.total() + self.host.charge.into() + self.health.penalty(epoch.cost.half_trip()) + avoidance
+        epoch.cost.total()
+            + (self.host.charge + self.shun.price(now, epoch.cost.half_trip())).into()
+            + self.health.penalty(epoch.cost.half_trip())
+            + avoidance
     }
 
     pub fn cost(&mut self, now: Time) -> Metric {

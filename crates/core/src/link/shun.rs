@@ -3,6 +3,9 @@
 //!
 //! A tunnel with long bursts of loss is seldom suspended, and gives too few trials for its loss to be sure soon. So
 //! the time that it is dark counts here too, whether or not that was taken for a failure.
+//!
+//! A link that works for minutes between its failures is too good to shun, since the way round may be long. After a few
+//! such *relapses* it only pays a price, which sends traffic by any way that is nearly as short.
 
 use super::liveness::HELLO_INTERVAL;
 use super::sample::{Sample, USUAL_LENGTH};
@@ -26,9 +29,19 @@ pub(crate) const LONGEST_SHUN: Span = Span::secs(20);
 const DARK_PART: u64 = 8;
 /// A link that has been dark for this much longer than that is shunned. One outage counts for at most half of it.
 const TOO_DARK: Span = Span::millis(1500);
+/// A failure is a relapse if it comes within this time of the last return, or of the end of the price.
+const RELAPSE_WITHIN: Span = Span::secs(300);
+/// The longest that a link pays for its relapses.
+const LONGEST_PRICE: Span = Span::secs(3600);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Shun {
+    /// The number of relapses in a row. Failures that earn one term of shunning together count as one.
+    relapses: u32,
+    /// Until when the link pays for them, or else when it last returned.
+    priced_until: Option<Time>,
+    /// For how long the link had been up before the last of them.
+    last_life: Span,
     /// The number of failures in a row.
     strikes: u32,
     until: Time,
@@ -43,6 +56,11 @@ pub(super) struct Shun {
 
 impl Shun {
     pub fn failed(&mut self, now: Time) {
+        if self.returned != Time::NEVER && now - self.until > BRIEF_SHUN {
+            let is_relapse = self.priced_until.is_some_and(|until| now - until < RELAPSE_WITHIN);
+            (self.relapses, self.last_life) =
+                (if is_relapse { self.relapses + 1 } else { 0 }, now - self.returned);
+        }
         (self.strikes, self.longest_life) = if now - self.until > FORGIVE_AFTER || self.strikes == 0 {
             (1, Span::ZERO)
         } else {
@@ -56,6 +74,15 @@ impl Shun {
         let term = (self.strikes > 1).then(|| FIRST_SHUN * (1 << self.strikes.saturating_sub(3).min(2)));
         (self.returned, self.until) = (now, now + term.unwrap_or_default().min(enough));
         self.sample_due = Time::NEVER;
+        // One relapse may be chance. From the second, the price outlasts the link's last life by ever more.
+        let lives = if self.relapses > 1 { 2u64.saturating_pow(self.relapses) } else { 0 };
+        let term = Span(self.last_life.0.saturating_mul(lives)).min(LONGEST_PRICE);
+        self.priced_until = (self.strikes > 0).then_some(now + term);
+    }
+
+    /// What the relapses add to the cost of a link of this length. A way round is then under twice as long.
+    pub fn price(&self, now: Time, distance: Span) -> Span {
+        if Some(now) < self.priced_until { distance / 2 } else { Span::ZERO }
     }
 
     /// Takes a sample. Call it only if any loss in it is the path's own. `is_steady` says that the link is lossy, and not in

@@ -3,6 +3,9 @@
 //! A round trip is the whole time on our clock, less the time for which the neighbour *held* our hello, on its
 //! clock. While NTP slews either clock, an ordinary hold puts that out by many milliseconds. The error is
 //! nothing if the neighbour answers at once, so a round trip that is in doubt is replaced by such an answer.
+//!
+//! A virtual machine's clock may also stand still in a pause, so that every round trip which spans it seems short. A fall
+//! of the round trip is therefore believed only once a hello that left after its first sign has shown it too.
 
 use super::sample::USUAL_LENGTH;
 use crate::{Span, Time};
@@ -22,6 +25,8 @@ pub(super) struct Slew {
     slewed_until: Time,
     doubts: u8,
     next_ask: Time,
+    /// When the first of the present run of round trips came that lie under the usual.
+    dropped_at: Option<Time>,
 }
 
 impl Slew {
@@ -29,13 +34,15 @@ impl Slew {
         self.slewed_until = now + SLEWED_FOR;
     }
 
-    /// Whether a round trip whose hello was `held` so long is to be left out. `drop` is how far it lies under
+    /// Whether a round trip whose hello `left` then and was `held` so long is to be left out. `drop` is how far it lies under
     /// what the link's jitter explains. The first sign of a slew may be just such a drop.
-    pub fn doubts(&mut self, now: Time, held: Span, drop: Span) -> bool {
+    pub fn doubts(&mut self, now: Time, left: Time, held: Span, drop: Span) -> bool {
         let explains_drop = drop > Span::ZERO && drop * HOLD_PER_ERROR < held;
-        let doubtful = held > BRIEF_HOLD && (now < self.slewed_until || explains_drop);
+        self.dropped_at = (drop > Span::ZERO).then(|| self.dropped_at.unwrap_or(now));
+        let is_unconfirmed = self.dropped_at.is_some_and(|at| left < at);
+        let doubtful = is_unconfirmed || held > BRIEF_HOLD && (now < self.slewed_until || explains_drop);
         self.doubts = if doubtful { self.doubts.saturating_add(1) } else { 0 };
-        doubtful && self.doubts <= MOST_DOUBTS
+        is_unconfirmed || doubtful && self.doubts <= MOST_DOUBTS
     }
 
     /// Whether to ask for an answer at once. Two slow hosts must not keep asking each other.
@@ -45,5 +52,20 @@ impl Slew {
             self.next_ask = now + USUAL_LENGTH;
         }
         asks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fall_is_believed_only_from_a_hello_that_left_after_its_first_sign() {
+        let mut slew = Slew::default();
+        let mut doubts =
+            |(now, left, drop)| slew.doubts(Time(now), Time(left), Span::ZERO, Span::millis(drop));
+        let pause = [(100, 0, 80), (101, 50, 80), (300, 200, 0)];
+        let shorter_path = [(500, 400, 80), (600, 520, 80)];
+        assert_eq!((pause.map(&mut doubts), shorter_path.map(doubts)), ([true, true, false], [true, false]));
     }
 }

@@ -3,12 +3,13 @@
 //! Each probe that comes in makes one go out, and none goes further than [`MAX_HOPS`] and back. So probes
 //! cannot multiply or circle.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::account::Account;
 use super::queues::{queues, repair_rate};
 use super::room::{FILL, REPAIR_FILL};
 use super::{Newcomer, Owner, Watchers};
+use crate::link::NEARLY_FAILED;
 use crate::node::Node;
 use crate::vector::Lane;
 use crate::wire::{Age, Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
@@ -236,16 +237,29 @@ impl Owner {
         }
     }
 
-    /// Finds the links that have gone down or become far worse, and tells the ingresses whose detours cross them.
+    /// Finds the links that have gone down, become far worse or become longer for good, and tells the ingresses whose
+    /// detours cross them.
     pub fn report_failures(&mut self, node: &mut Node<'_>) {
-        let failed = |link: &LinkId, watchers: &mut Watchers| {
-            watchers.cost = watchers.cost.min(node.vector.cost(*link));
-            has_jumped(watchers.cost, node.vector.cost(*link))
+        let has_failed = |(&link, watchers): (&LinkId, &mut Watchers)| {
+            let cost = node.vector.cost(link);
+            let has_failed = has_jumped(watchers.cost, cost);
+            watchers.cost = if has_failed { cost } else { watchers.cost.min(cost) };
+            has_failed.then_some(link)
         };
-        for (link, watchers) in self.watchers.extract_if(.., failed).collect::<Vec<_>>() {
+        for link in self.watchers.iter_mut().filter_map(has_failed).collect::<Vec<_>>() {
             let hop = self.describe(node, link);
-            for (ingress, back) in watchers.until.into_keys() {
-                node.notify(ingress, Body::Report { hop, back: back.into() });
+            for (ingress, back) in self.watchers[&link].until.keys() {
+                node.notify(*ingress, Body::Report { hop, back: back.to_vec() });
+            }
+            // Detours may stay on a link that is merely slower, and are told if that turns out to last.
+            if hop.cost > NEARLY_FAILED {
+                self.watchers.remove(&link);
+            }
+        }
+        for (link, since) in std::mem::take(&mut node.scratch.lengthened) {
+            let watchers = self.watchers.get(&link).into_iter().flat_map(|it| it.until.keys());
+            for ingress in watchers.map(|it| it.0).collect::<BTreeSet<_>>() {
+                node.notify(ingress, Body::Lengthened { link, age: node.now - since });
             }
         }
     }

@@ -454,6 +454,7 @@ impl Router {
                 self.vector.law.cost = Some(|| Box::new(crate::types::sabotage::HopCount));
                 self.sabotage(crate::Sabotage::Shedding);
             }
+            crate::Sabotage::Shifts => self.vector.ignore_shifts = true,
             crate::Sabotage::Shedding => self.vector.law.detours = false,
         }
     }

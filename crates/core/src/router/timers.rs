@@ -230,6 +230,13 @@ impl Router {
         if let Some(since) = review.changed_at {
             self.vector.open_window(since, id);
         }
+        let shift = review.shift;
+        #[cfg(feature = "sabotage")]
+        let shift = shift.filter(|_| !self.vector.ignore_shifts);
+        if let Some(shift) = shift {
+            self.vector.note_shift(now, id, shift);
+            self.scratch.lengthened.extend((!shift.is_shorter).then_some((id, shift.since)));
+        }
         if let Some(condition) = review.new_condition {
             self.vector.counters.link_suspensions += u64::from(condition == Condition::Suspended);
             self.vector.events.push_back(Event::Link { link: id, condition });

@@ -37,6 +37,7 @@ impl Traffic {
             map.note_traits(node.link_ids().filter_map(|link| Some((link, node.traits(link)?))));
             self.ingress.cx.map.tend(node.now, node.vector);
             self.ingress.tick(node);
+            node.vector.tell_shifts(node.now);
             node.vector.flush(node.now);
         }
     }
@@ -123,6 +124,9 @@ impl Traffic {
             Body::PartStranded(part) => self.ingress.stranded.hear_part(node, from, part),
             Body::Evict { link, dest } => {
                 self.ingress.hear_eviction(node, Tunnel { owner: from, link }, dest)
+            }
+            Body::Lengthened { link, age } => {
+                self.ingress.hear_lengthened(node, Tunnel { owner: from, link }, age)
             }
             Body::CopyPoll => answer_copy_poll(node, from),
             Body::CopyCount(count) => self.ingress.hear_copy_count(node, from, count),

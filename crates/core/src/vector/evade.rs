@@ -71,13 +71,6 @@ impl Vector {
         self.evading.range((slot, LinkId(0))..=(slot, LinkId(u16::MAX))).next().is_some()
     }
 
-    /// For how much longer flows that follow the vector to `dest` may leave a full tunnel in spite of their
-    /// hold.
-    pub fn spill_window(&self, now: Time, dest: NodeId) -> Span {
-        let evaded = self.way(dest).and_then(|slot| self.evaded.get(&slot));
-        self.window(now, dest).max(evaded.map_or(Span::ZERO, |&until| until - now))
-    }
-
     /// Starts or ends the suspicion of a link. Call [`Self::set_cost`] first: if the cost is infinite when
     /// the suspicion ends, the link is taken to have failed.
     pub fn set_suspect(&mut self, link: LinkId, suspect: bool) {

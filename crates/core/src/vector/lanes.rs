@@ -39,7 +39,10 @@ impl Lane {
         match message {
             Message::Probe(probe) => Self::of_probe(probe.purpose),
             Message::Notice(notice) => match notice.body {
-                Body::Report { .. } | Body::TurnedBack { .. } | Body::Evict { .. } => Alarm,
+                Body::Report { .. }
+                | Body::TurnedBack { .. }
+                | Body::Evict { .. }
+                | Body::Lengthened { .. } => Alarm,
                 Body::Solicit { .. } | Body::Offer(_) | Body::Release(_) | Body::Amend { .. } => Negotiation,
                 Body::Poll(Poll { urgent: true, .. })
                 | Body::Receipt(Receipt { urgent: true, .. })
@@ -48,6 +51,7 @@ impl Lane {
                 Body::Poll(_) | Body::Receipt(_) | Body::CopyPoll | Body::CopyCount(_) => Routine,
             },
             Message::Map(_) | Message::Subscribe { .. } => Map,
+            Message::Shifted(_) => Table,
             _ => Alarm,
         }
     }

@@ -15,6 +15,11 @@ pub(super) fn least_gain(metric: Metric) -> Metric {
     Metric(50 + metric.plain().0 / 384)
 }
 
+/// Whether a route would gain over an eighth of the better `metric`.
+pub(crate) fn is_large_gain(gain: Metric, metric: Metric) -> bool {
+    gain.0 > metric.plain().0 / 8
+}
+
 /// Whether a difference between two metrics is so large that one of them must include a last resort.
 pub(crate) fn spans_last_resort(difference: Metric) -> bool {
     difference.0 > SHUNNED.0 / 2

@@ -4,8 +4,7 @@
 //! the link's epoch ends. It repairs broken routes by itself. A working route that could be better is
 //! reported as *restless*, and [`crate::ingress::reroute`] decides whether to move it.
 //!
-//! A route that changes for a mere gain starts its *hold*, and may not change again for a minute. A change of
-//! topology opens a *settling window* for the routes that it bears on, in which the hold does not apply.
+//! [`hold`] says when a route may change.
 //!
 //! Invariant: for every destination, this node's label is greater than the label heard from the next hop.
 
@@ -15,6 +14,7 @@ mod evade;
 #[cfg(feature = "sabotage")]
 pub mod exposed;
 mod groups;
+pub(crate) mod hold;
 mod lanes;
 mod margins;
 mod memento;
@@ -25,6 +25,7 @@ mod records;
 mod request;
 mod select;
 mod sending;
+mod shifts;
 mod slots;
 mod sweep;
 mod too_far;
@@ -34,13 +35,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 pub(crate) use self::message_queue::MessageQueue;
 pub(crate) use doubt::DOUBTED_FOR;
 pub(crate) use groups::{FAR, is_short};
+pub(crate) use hold::SETTLING;
 pub(crate) use lanes::Lane;
 pub(crate) use outbox::Urgency;
 
 use self::dest::{Dest, Doubt, Heard, Pending, VACANT, bit};
 use self::groups::{Group, Groups};
 use self::margins::could_contend;
-pub(crate) use self::margins::{margin, spans_last_resort};
+pub(crate) use self::margins::{is_large_gain, margin, spans_last_resort};
 use self::peer::Peer;
 use self::slots::Slot;
 pub(crate) use self::slots::SlotSet;
@@ -50,10 +52,6 @@ use crate::{
     Capabilities, Counters, Detours, Edition, Event, Label, Law, LinkId, Metric, NodeId, Port, Span, Table,
     Time,
 };
-
-/// The length of a settling window: how long after a change of topology routes may change in spite of their
-/// holds. Noticing the change may itself take two seconds, and the network must be steady after ten.
-pub(crate) const SETTLING: Span = Span::millis(7500);
 
 /// Settling windows that end this close together are taken to come from the same change of topology.
 const SAME_NEWS: Span = Span::secs(2);
@@ -136,6 +134,10 @@ pub(crate) struct Vector {
     evaded: BTreeMap<Slot, Time>,
     /// The least metric that the hold has kept each route from since its last change.
     forgone: BTreeMap<Slot, Metric>,
+    /// The routes that a shift has lately borne on.
+    shifted: BTreeMap<Slot, shifts::News>,
+    /// The routes whose hold a shift has lifted, and until when no other may.
+    firm: BTreeMap<Slot, Time>,
     /// Destinations to which the map no longer shows a way.
     doubts: BTreeMap<Slot, Doubt>,
     /// The neighbours' routes that have too many hops, by destination.
@@ -157,6 +159,8 @@ pub(crate) struct Vector {
     pub ignore_feasibility: bool,
     #[cfg(feature = "sabotage")]
     pub never_ask: bool,
+    #[cfg(feature = "sabotage")]
+    pub ignore_shifts: bool,
     #[cfg(feature = "sabotage")]
     pub follow_hastily: bool,
 }
@@ -192,6 +196,8 @@ impl Vector {
             evading: BTreeMap::new(),
             evaded: BTreeMap::new(),
             forgone: BTreeMap::new(),
+            shifted: BTreeMap::new(),
+            firm: BTreeMap::new(),
             doubts: BTreeMap::new(),
             too_far: BTreeSet::new(),
             pending: BTreeMap::new(),
@@ -205,6 +211,8 @@ impl Vector {
             ignore_feasibility: false,
             #[cfg(feature = "sabotage")]
             never_ask: false,
+            #[cfg(feature = "sabotage")]
+            ignore_shifts: false,
             #[cfg(feature = "sabotage")]
             follow_hastily: false,
         }
@@ -285,6 +293,8 @@ impl Vector {
             false => self.slots[usize::from(id.0)] = 0,
         }
         self.doubts.remove(&slot);
+        self.shifted.remove(&slot);
+        self.firm.remove(&slot);
         self.retracted_by.remove(&slot);
         self.dests[slot] = Dest { row, ..Dest::new(VACANT) };
         self.free_slots.push(slot);

@@ -1,10 +1,10 @@
 //! Repairs a destination's next hop, and decides what to announce about it.
 
 use super::dest::{Dest, bit};
-use super::margins::{could_contend, dead_band, least_gain, margin, spans_last_resort};
+use super::hold::Excuse;
+use super::margins::{could_contend, dead_band, least_gain, spans_last_resort};
 use super::slots::Slot;
 use super::{SETTLING, Urgency, Vector};
-use crate::link::FAILED;
 use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Span, Time};
 
 /// One neighbour's route to a destination.
@@ -14,13 +14,6 @@ pub(crate) struct Candidate {
     pub link: LinkId,
     pub feasible: bool,
 }
-
-/// A route takes up no invitation that has less than this left to run. News of a change of topology has
-/// spread by then, so a gain that shows so late has some other cause.
-const STALE: Span = Span::secs(2);
-/// A flow may return to a path in two steps, by a relay's change and then by ours. Steps within this time are one
-/// move, so a return that can wait does so for this much beyond the hold.
-const ONE_MOVE: Span = Span::secs(1);
 
 impl Vector {
     fn candidate_at(&self, slot: Slot, link: LinkId) -> Option<Candidate> {
@@ -48,7 +41,7 @@ impl Vector {
         self.better_at(self.way(dest)?)
     }
 
-    fn better_at(&self, slot: Slot) -> Option<(Candidate, Metric)> {
+    pub(super) fn better_at(&self, slot: Slot) -> Option<(Candidate, Metric)> {
         if self.doubts.contains_key(&slot) || self.dests[slot].member.retiring {
             return None;
         }
@@ -58,114 +51,9 @@ impl Vector {
             .then_some((best, present - best.metric))
     }
 
-    /// What is left of the destination's settling window.
-    pub fn window(&self, now: Time, dest: NodeId) -> Span {
-        let slots = self.slot(dest).into_iter().chain(self.way(dest));
-        slots.map(|slot| self.dests[slot].settle_until - now).max().unwrap_or_default()
-    }
-
     /// When the route's metric last rose by more than noise.
     pub fn worsened(&self, dest: NodeId) -> Time {
         self.way(dest).map_or(Time(0), |slot| self.dests[slot].worsened)
-    }
-
-    /// What is left of the route's hold, even if a settling window lets the route change meanwhile.
-    pub fn hold_left(&self, now: Time, dest: NodeId) -> Span {
-        self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
-    }
-
-    /// When the next hop changed, if the route is still on the hold that this started.
-    pub fn switched(&self, now: Time, dest: NodeId) -> Option<Time> {
-        let Dest { changed, hold_until, .. } = self.dests[self.slot(dest)?];
-        (now < hold_until && hold_until == changed + self.law.hold).then_some(changed)
-    }
-
-    /// Whether the next hop may change regardless of the hold, and without starting one. It may in the
-    /// route's settling window, or if the best link has invited the route.
-    pub fn may_settle(&self, now: Time, dest: NodeId) -> bool {
-        self.way(dest).is_some_and(|slot| self.may_settle_at(now, slot))
-    }
-
-    fn may_settle_at(&self, now: Time, slot: Slot) -> bool {
-        let Dest { settle_until, invited_until, inviters, metric, .. } = self.dests[slot];
-        // A path that fails for a moment and comes back offers nothing new. A small gain that was waiting for the hold
-        // before that goes on waiting.
-        let is_news = |best: Metric| {
-            self.forgone.get(&slot).is_none_or(|&it| best + margin(best) < it) || !could_contend(metric, best)
-        };
-        now < settle_until
-            || now + STALE < invited_until
-                && self
-                    .better_at(slot)
-                    .is_some_and(|(best, _)| inviters & bit(best.link) != 0 && is_news(best.metric))
-    }
-
-    /// Whether the path in use has a hole or loses over half, and another path does not.
-    fn is_dark(&self, slot: Slot) -> bool {
-        self.dests[slot].metric > FAILED && self.better_at(slot).is_some_and(|(_, gain)| gain > FAILED)
-    }
-
-    /// Whether the route left this link less than a hold ago, so that none of its flows may be sent back
-    /// there. A settling window lifts that ban, and so does a path in use that has failed.
-    /// A route that went round a suspect link asked for no room, so flows that `spill` may return to that one.
-    pub fn has_left(&self, now: Time, dest: NodeId, link: LinkId, spill: bool) -> bool {
-        let is_excused = |slot| spill && self.evaded.contains_key(&slot);
-        self.way(dest).is_some_and(|slot| self.dests[slot].left == Some(link) && !is_excused(slot))
-            && now - self.changed(dest) < self.law.hold + if spill { Span::ZERO } else { ONE_MOVE }
-            && self.metric(dest) < FAILED
-            && self.window(now, dest).max(self.link_window(now, link)) == Span::ZERO
-    }
-
-    /// Whether the best next hop is one that the route has left, and that will be open to its flows again in a moment.
-    pub fn is_about_to_return(&self, now: Time, dest: NodeId) -> bool {
-        self.better(dest).is_some_and(|(best, _)| {
-            self.has_left(now, dest, best.link, false) && !self.has_left(now, dest, best.link, true)
-        })
-    }
-
-    /// For how much longer the hold forbids another next hop. It is zero while the hold yields.
-    pub fn held_for(&self, now: Time, dest: NodeId) -> Span {
-        self.way(dest).map_or(Span::ZERO, |slot| self.held_at(now, slot))
-    }
-
-    pub(super) fn held_at(&self, now: Time, slot: Slot) -> Span {
-        if self.may_settle_at(now, slot) || self.is_dark(slot) {
-            Span::ZERO
-        } else {
-            self.dests[slot].hold_until - now
-        }
-    }
-
-    /// Notes that the hold keeps the route from a path with this `metric`.
-    pub fn forgo(&mut self, dest: NodeId, metric: Metric) {
-        if let Some(slot) = self.way(dest) {
-            self.forgone.entry(slot).and_modify(|it| *it = metric.min(*it)).or_insert(metric);
-        }
-    }
-
-    /// Starts the route's hold, unless one is running. Returns whether it did, and so whether the route may
-    /// make an optional change.
-    pub fn begin_hold(&mut self, now: Time, dest: NodeId) -> bool {
-        let free = self.hold_left(now, dest) == Span::ZERO;
-        if free {
-            self.restart_hold(now, dest);
-        }
-        free
-    }
-
-    /// Starts a whole hold from now, even if one is running.
-    pub fn restart_hold(&mut self, now: Time, dest: NodeId) {
-        if let Some(slot) = self.slot(dest) {
-            self.hold(now, slot);
-        }
-    }
-
-    /// Ends the route's hold. A change of topology has moved the route, so its earlier change no longer
-    /// counts.
-    pub fn end_hold(&mut self, dest: NodeId) {
-        if let Some(slot) = self.slot(dest) {
-            self.dests[slot].hold_until = Time(0);
-        }
     }
 
     /// Moves the route from a next hop that still works to `link`, and returns whether it did. Every such
@@ -176,14 +64,15 @@ impl Vector {
 
     pub(super) fn switch_at(&mut self, now: Time, slot: Slot, link: LinkId) -> bool {
         let feasible = self.candidate_at(slot, link).is_some_and(|candidate| candidate.feasible);
-        let (settling, old) = (self.may_settle_at(now, slot), self.dests[slot].next_hop);
+        let (excuse, old) = (self.excuse(now, slot), self.dests[slot].next_hop);
+        let settling = excuse == Some(Excuse::Topology);
         let is_fixed = self.is_origin(slot) || self.dests[slot].member.retiring;
         if !feasible || old == Some(link) || is_fixed || self.held_at(now, slot) > Span::ZERO {
             return false;
         }
         if !settling {
             self.hold(now, slot);
-            if self.is_dark(slot) {
+            if excuse == Some(Excuse::Dark) {
                 self.evaded.insert(slot, now + SETTLING);
             }
         }

@@ -1,7 +1,7 @@
 //! The encodings that probes, notices and the map share.
 
 use super::codec::{Decoded, Malformed, Reader, Writer};
-use crate::{LinkId, Rate};
+use crate::{LinkId, Rate, Span};
 
 /// The longest path that can be probed, which is the longest that a TTL of 64 allows.
 pub const MAX_HOPS: usize = 64;
@@ -15,6 +15,17 @@ pub(super) fn put_rate(out: &mut Vec<u8>, rate: Rate) {
 pub(super) fn rate(body: &mut Reader<'_>) -> Decoded<Rate> {
     let rate = f32::from_bits(u32::from(u16::from_be_bytes(body.array()?)) << 15);
     if rate.is_finite() { Ok(rate.into()) } else { Err(Malformed::Range) }
+}
+
+/// Ages are rounded up to this.
+const AGE_STEP: Span = Span::millis(64);
+
+pub(super) fn put_age(out: &mut Vec<u8>, age: Span) {
+    out.push(u8::try_from(age.0.div_ceil(AGE_STEP.0)).unwrap_or(u8::MAX));
+}
+
+pub(super) fn age(body: &mut Reader<'_>) -> Decoded<Span> {
+    Ok(AGE_STEP * body.u8()?.into())
 }
 
 pub(super) fn link(body: &mut Reader<'_>) -> Decoded<LinkId> {

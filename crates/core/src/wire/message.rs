@@ -6,6 +6,7 @@ use ipnet::IpNet;
 
 use super::census::Census;
 use super::codec::{Decoded, Malformed, Reader, Writer};
+use super::fields::{age, list, put_age, put_list};
 use super::group::{Attachment, Members, WantMembers};
 use super::map::MapPart;
 use super::notice::Notice;
@@ -20,6 +21,7 @@ const RECORD: u8 = 5;
 const CLASH: u8 = 6;
 const TRAIN_REPORT: u8 = 8;
 // Types 7 and 9 to 11 are retired. They are skipped, and must not be used again.
+const SHIFTED: u8 = 12;
 const SUBSCRIBE: u8 = 16;
 const MAP: u8 = 17;
 const PROBE: u8 = 18;
@@ -46,6 +48,7 @@ pub enum Message {
         hops: u8,
     },
     TrainReport(Reach),
+    Shifted(Shifted),
     /// Asks for `node`'s list of tunnels, now if it does not have this digest, and then whenever it changes.
     /// Without a digest, it cancels the subscription.
     Subscribe {
@@ -95,6 +98,17 @@ pub struct Update {
     pub after_failure: bool,
     /// The version of the destination's record. It is sent only when it may differ from the last one sent.
     pub edition: Option<Edition>,
+}
+
+/// Says that a tunnel on the sender's path to these destinations has become longer or shorter.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shifted {
+    /// How long ago that was, at most. It travels in steps of 64 ms.
+    pub age: Span,
+    pub is_shorter: bool,
+    pub are_groups: bool,
+    /// At most [`MAX_HOPS`](super::MAX_HOPS), like every list.
+    pub dests: Vec<NodeId>,
 }
 
 /// Asks for an update whose label is under `bound`. With rank 0 in the bound, it is Babel's seqno request.
@@ -193,6 +207,20 @@ impl Update {
         if !scoped.is_empty() {
             out.item(SCOPED_UPDATES, |out| out.extend(scoped));
         }
+    }
+}
+
+impl Shifted {
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_age(out, self.age);
+        out.push(u8::from(self.is_shorter) | u8::from(self.are_groups) << 1);
+        put_list(out, &self.dests, |&dest, out| out.node(dest));
+    }
+
+    fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
+        let (age, flags) = (age(body)?, body.u8()?);
+        let dests = list(body, |body| body.node())?;
+        Ok(Self { age, is_shorter: flags & 1 != 0, are_groups: flags & 2 != 0, dests })
     }
 }
 
@@ -354,6 +382,7 @@ impl Message {
             Self::Attachment(attachment) => out.item(ATTACHMENT, |out| attachment.encode(out)),
             Self::WantMembers(want) => out.item(WANT_MEMBERS, |out| want.encode(out)),
             Self::Members(members) => out.item(MEMBERS, |out| members.encode(out)),
+            Self::Shifted(news) => out.item(SHIFTED, |out| news.encode(out)),
             Self::WantRecord(node) => out.item(WANT_RECORD, |out| out.node(*node)),
             Self::Record(part) => out.item(RECORD, |out| part.encode(out)),
             Self::Clash { dest, hops } => out.item(CLASH, |out| {
@@ -388,6 +417,7 @@ impl Message {
                         into.push(Self::Update(Update::decode(&mut body)?));
                     }
                 }
+                SHIFTED => into.push(Self::Shifted(Shifted::decode(&mut body)?)),
                 END_OF_TABLE => into.push(Self::EndOfTable),
                 REQUEST => into.push(Self::Request(Request::decode(&mut body)?)),
                 SCOPED_UPDATES => {

@@ -2,10 +2,10 @@
 //! ingress and its egress. Most follow the distance vector's path, and any of them may be lost.
 
 use super::codec::{Decoded, Reader, Writer};
-use super::fields::{MAX_HOPS, link, list, put_list, put_rate, rate};
+use super::fields::{MAX_HOPS, age, link, list, put_age, put_list, put_rate, rate};
 use super::probe::Hop;
 use super::receipt::{Poll, Receipt};
-use crate::{CopyCount, LinkId, NodeId, Priority, Rate, Service};
+use crate::{CopyCount, LinkId, NodeId, Priority, Rate, Service, Span};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Notice {
@@ -40,6 +40,8 @@ pub enum Body {
     PartStranded(StrandedPart),
     /// To an ingress: this tunnel has no more room for its repair packets to `dest`.
     Evict { link: LinkId, dest: NodeId },
+    /// To an ingress whose detour crosses this tunnel: it became longer, at most so long ago.
+    Lengthened { link: LinkId, age: Span },
     /// To an egress: what has arrived of the protected packets?
     CopyPoll,
     /// To an ingress: this has.
@@ -179,6 +181,11 @@ impl Notice {
                 put_list(out, &part.services, |it, out| out.u32(it.0));
                 put_list(out, &part.conversations, |&it, out| out.u32(it));
             }
+            Body::Lengthened { link, age } => {
+                out.push(22);
+                out.varint(link.0);
+                put_age(out, *age);
+            }
             Body::CopyPoll => out.push(13),
             Body::CopyCount(it) => {
                 out.push(14);
@@ -238,6 +245,7 @@ impl Notice {
             5 => Body::Poll(Poll::decode(reader)?),
             6 => Body::Receipt(Receipt::decode(reader)?),
             12 => Body::Evict { dest: reader.node()?, link: link(reader)? },
+            22 => Body::Lengthened { link: link(reader)?, age: age(reader)? },
             13 => Body::CopyPoll,
             14 => Body::CopyCount(CopyCount {
                 numbered: reader.varint()?,

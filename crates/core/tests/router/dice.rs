@@ -7,8 +7,8 @@ use neap_core::wire::{
     Ack, Adjacency, Age, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
     Elasticity, Era, FarClock, FlowGroup, GroupState, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members,
     Message, NodeFacts, Notice, Offer, Packet, Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt,
-    RecordPart, Release, Request, Scope, StrandedPart, Traits, TunnelFacts, TunnelReading, TunnelState,
-    Update, WantMembers, Yield,
+    RecordPart, Release, Request, Scope, Shifted, StrandedPart, Traits, TunnelFacts, TunnelReading,
+    TunnelState, Update, WantMembers, Yield,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, Histogram, Label, LinkId,
@@ -254,6 +254,9 @@ impl Dice {
                 skew: self.maybe(Self::skew),
             }),
             5 => Body::Receipt(self.receipt()),
+            6 if self.flag() => {
+                Body::Lengthened { link: self.link(), age: Span::millis(64) * self.up_to(255) }
+            }
             6 => Body::Evict { link: self.link(), dest: self.node() },
             7 => Body::CopyPoll,
             10 => Body::Stranded { is_over: self.flag() },
@@ -468,6 +471,12 @@ impl Dice {
             5 => Message::EndOfTable,
             6 => Message::WantRecord(self.node()),
             7 => Message::Record(self.record_part()),
+            8 if self.flag() => Message::Shifted(Shifted {
+                age: Span::millis(64) * self.up_to(255),
+                is_shorter: self.flag(),
+                are_groups: self.flag(),
+                dests: self.list(MAX_HOPS, Self::node),
+            }),
             8 => Message::Clash { dest: self.node(), hops: self.up_to(255) as u8 },
             9 => Message::TrainReport(Reach { least: self.u32().into(), most: self.u32().into() }),
             10 => Message::Subscribe { node: self.node(), digest: self.maybe(Self::u32) },

@@ -5,7 +5,7 @@ use neap_core::wire::{
     Detail, Echo, Elasticity, Era, FarClock, FlowGroup, Greeting, GroupState, Growth, Hello, Hop, Lot,
     MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding,
     Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment,
-    Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers, Yield,
+    Shifted, Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers, Yield,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, EpochTag, Histogram,
@@ -301,6 +301,15 @@ fn messages() -> Vec<(Message, &'static str)> {
             "05 22 0102 00000009 02 6162 30 32 02 89 0a000000 10 fd000000000000000000000000000000",
         ),
         (Message::Clash { dest: NODE, hops: 64 }, "06 03 0102 40"),
+        (
+            Message::Shifted(Shifted {
+                age: Span::millis(3200),
+                is_shorter: true,
+                are_groups: false,
+                dests: vec![NODE],
+            }),
+            "0c 05 32 01 01 0102",
+        ),
         (Message::Subscribe { node: NODE, digest: Some(9) }, "10 07 0102 01 00000009"),
         (Message::Subscribe { node: NODE, digest: None }, "10 03 0102 00"),
         (
@@ -354,6 +363,7 @@ fn messages() -> Vec<(Message, &'static str)> {
             "13 0d 0009 0102 40 03 0102 03 8000 8100",
         ),
         (notice(Body::Evict { link, dest }), "13 09 0009 0102 40 0c 0102 03"),
+        (notice(Body::Lengthened { link, age: Span::millis(3200) }), "13 08 0009 0102 40 16 03 32"),
         (notice(Body::TurnedBack { ticket: 7, back: vec![link] }), "13 09 0009 0102 40 0f 07 01 03"),
         (notice(Body::CopyPoll), "13 06 0009 0102 40 0d"),
         (

@@ -100,7 +100,6 @@ fn a_survey_keeps_the_limit_that_traffic_has_met() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a claim's train overrates a shaper")]
 fn a_claim_keeps_the_limit_that_traffic_has_met_on_a_shaper() {
     for seed in 0..100 {
         let mut pair = Pair::with_tunnels(seed, &[tunnel(1000.0)]);
@@ -114,7 +113,7 @@ fn a_claim_keeps_the_limit_that_traffic_has_met_on_a_shaper() {
             pair.routers[0].measure(time, LinkId(0), 30.0 / MBIT);
             pair.run(SECOND / 10);
             let room = pair.usage(0).room() * MBIT;
-            assert!(room < 22.0, "known issue: a claim's train overrates a shaper, at {room} Mbit/s");
+            assert!(room < 22.0, "{room} Mbit/s, seed {seed}");
         }
     }
 }

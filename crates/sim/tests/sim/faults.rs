@@ -110,7 +110,8 @@ fn a_crowd_of_sessions_in_a_triangle_leaves_its_full_queue() {
         let run = crate::health::Run::unjudged(seed, &scenario);
         let was_picked = |flow: &&str| !run.times(20.0, &[flow, "moved n0 n2"]).is_empty();
         let mut failures = failures(&run.report);
-        if [" flow 86 ", " flow 126 "].iter().all(was_picked) && run.report.stuck_flows == 1 {
+        let ending = [" flow 86 ", " flow 119 ", " flow 126 "];
+        if ending.into_iter().filter(was_picked).count() == 2 && run.report.stuck_flows == 1 {
             failures.retain(|it| it != "no_herding");
         }
         assert!(failures.is_empty(), "{}", run.report);

@@ -110,7 +110,7 @@ fn a_new_epoch_does_not_clear_a_black_hole() {
 }
 
 #[test]
-fn the_hold_yields_to_a_tunnel_that_turns_lossy_but_not_to_one_that_turns_slower() {
+fn the_hold_yields_to_a_tunnel_that_turns_lossy_or_slower() {
     let faults = [
         ("loss", 0.1, 0.0),
         ("loss", 0.2, 0.0),
@@ -124,9 +124,9 @@ fn the_hold_yields_to_a_tunnel_that_turns_lossy_but_not_to_one_that_turns_slower
         let events = json!([long, short, set(40.0, field, json!(bad)), set(110.0, field, json!(good))]);
         let run = Run::new(1, 180, None, json!([flow("a", "z", 5.0)]), events);
         assert!(matches!(run.takes(20.0, "f")[..], [at, ..] if at < 40.0), "{field}");
-        // A queue looks just like a longer path, so that is left only once the hold is over.
-        run.assert_away(40.0, if field == "delay_ms" { 43.0 } else { 3.0 }, 110.0);
-        assert_eq!(run.takes(40.0, "s")[0] > 80.0, field == "delay_ms");
+        // It takes some seconds to tell a longer path from a queue.
+        run.assert_away(40.0, if field == "delay_ms" { 5.0 } else { 3.0 }, 110.0);
+        assert!(run.takes(40.0, "s")[0] < 45.0, "{field}");
     }
 }
 
@@ -141,18 +141,17 @@ fn a_very_lossy_tunnel_draws_no_traffic_when_it_comes_back_up() {
 
 #[test]
 fn loss_of_two_in_a_hundred_is_left_in_seconds_and_half_of_one_is_not() {
-    let leaves = |loss| {
-        let run = Run::new(
-            1,
-            200,
-            close_roads(),
-            json!([flow("a", "z", 5.0)]),
-            json!([set(20.0, "loss", json!(loss))]),
-        );
+    let leaves = |seed, loss| {
+        let events = json!([set(20.0, "loss", json!(loss))]);
+        let run = Run::new(seed, 200, close_roads(), json!([flow("a", "z", 5.0)]), events);
         assert!(run.takes(20.0, "f").is_empty());
         run.takes(20.0, "s").first().map(|at| at - 20.0)
     };
-    assert!(leaves(0.02).is_some_and(|after| after < 10.0) && leaves(0.005).is_none());
+    // The loss is random, and so is the time that it takes to be sure of it. One draw in twenty takes over 10 s.
+    let mut times: Vec<_> = (1..=20).map(|seed| leaves(seed, 0.02).unwrap()).collect();
+    times.sort_by(f64::total_cmp);
+    assert!(times[10] < 8.0 && times[17] < 10.0 && times[19] < 12.0, "{times:?}");
+    assert_eq!(leaves(1, 0.005), None);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use neap_sim::{Options, simulate};
 use serde_json::{Value, json};
 
 use crate::rates::failures;
-use crate::relief::{crowd, new_delay, on_node, sized};
+use crate::relief::{crowd, on_node, sized};
 use crate::{flow, scenario, tunnel};
 
 /// The first of the search's seeds whose network fails in this way, and the draw in which it does.
@@ -107,20 +107,6 @@ fn no_flow_stays_a_millisecond_slow_on_a_narrow_line() {
         scenario(100, tunnels, flows, json!([]))
     };
     assert!(!is_caused(network, is_slow), "known issue: the cost leaves out a packet's time on the line");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the hold is spent on the second-best path")]
-fn no_flow_stays_slow_because_the_best_path_opened_just_after_its_move() {
-    let network = |has_moved| {
-        let ways = [("a", "z", 40), ("a", "b", 40), ("b", "z", 5), ("a", "c", 40), ("c", "z", 1)];
-        let mut events = vec![new_delay(25.0, "a", "c", 2)];
-        events.splice(0..0, bool::then(has_moved, || new_delay(20.0, "a", "b", 15)));
-        let tunnels = ways.map(|(a, b, delay_ms)| sized(a, b, delay_ms, 100));
-        scenario(90, json!(tunnels), crowd(1, 0.0), events.into())
-    };
-    let is_mostly_slow = |report: &Report| report.last_minute.excess_ms.p50 > 10.0;
-    assert!(!is_caused(network, is_mostly_slow), "known issue: the hold is spent on the second-best path");
 }
 
 /// Other people may fill a jittery line for ten seconds, which drives 300 Mbit/s onto a way that is four times as long.

@@ -1,5 +1,6 @@
 //! A flow that has just moved must not be put back on the path that it left.
 
+use neap_core::{Router, Sabotage};
 use neap_scenario::Scenario;
 use neap_sim::{Options, Trace, simulate};
 use rayon::prelude::*;
@@ -9,10 +10,20 @@ use crate::relief::sized;
 use crate::{flow, scenario, tunnel};
 
 /// The times of the lines of one draw's trace that have all these words.
-fn times_of(scenario: &Scenario, seed: u64, words: [&str; 2]) -> Vec<f64> {
+pub fn times_of(scenario: &Scenario, seed: u64, words: [&str; 2]) -> Vec<f64> {
+    times_with(scenario, Options { seed: Some(seed), ..Options::default() }, words)
+}
+
+/// The same if every change of delay is taken for a queue, and so lifts no hold.
+fn times_among_queues(scenario: &Scenario, seed: u64, words: [&str; 2]) -> Vec<f64> {
+    let prepare = |router: &mut Router| router.sabotage(Sabotage::Shifts);
+    times_with(scenario, Options { seed: Some(seed), prepare: Some(&prepare), ..Options::default() }, words)
+}
+
+fn times_with(scenario: &Scenario, options: Options, words: [&str; 2]) -> Vec<f64> {
     let mut log = Vec::new();
     let trace = Some(Trace::new(&mut log, Vec::new()));
-    simulate(scenario, Options { seed: Some(seed), trace, ..Options::default() }, |_| {});
+    simulate(scenario, Options { trace, ..options }, |_| {});
     let log = String::from_utf8(log).unwrap();
     let lines = log.lines().filter(|line| words.iter().all(|word| line.contains(word)));
     lines.filter_map(|line| line.split(' ').next()?.parse().ok()).collect()
@@ -27,7 +38,7 @@ fn a_relay_does_not_take_a_flow_back_to_the_detour_that_it_has_just_left() {
     let set = |(at_s, from, ms)| json!({"at_s": at_s, "do": "set", "a": from, "b": "z", "delay_ms": ms});
     let events = [(15, "m", 60), (30, "r", 5), (65, "r", 40), (115, "r", 5)].map(set);
     let scenario = scenario(180, tunnels, json!([flow("a", "z", 1.0)]), json!(events));
-    let moves = times_of(&scenario, 1, ["flow 0", "moved"]);
+    let moves = times_among_queues(&scenario, 1, ["flow 0", "moved"]);
     let [.., left, returned] = moves[..] else { panic!("{moves:?}") };
     assert!(left > 65.0 && (60.0..70.0).contains(&(returned - left)), "{moves:?}");
 }
@@ -41,7 +52,7 @@ fn a_flow_saves_its_move_for_a_far_shorter_tunnel_that_its_relay_has_just_left()
     let set = |(at_s, from, ms)| json!({"at_s": at_s, "do": "set", "a": from, "b": "z", "delay_ms": ms});
     let moves = |slowed_to| {
         let events = json!([(15, "r", 40), (20, "r", 2), (35, "m", slowed_to)].map(set));
-        times_of(
+        times_among_queues(
             &scenario(110, tunnels.clone(), json!([flow("a", "z", 1.0)]), events),
             1,
             ["flow 0", "moved"],
@@ -61,7 +72,7 @@ fn a_route_returns_a_second_after_its_hold_unless_locality_is_at_stake() {
         let set = |(at_s, from, ms)| json!({"at_s": at_s, "do": "set", "a": from, "b": "z", "delay_ms": ms});
         let events = json!([(15, "a", 80), (25, "a", 10), (30, "m", way_round_ms - 4)].map(set));
         let scenario = scenario(90, tunnels.clone(), json!([flow("a", "z", 1.0)]), events);
-        let moves = times_of(&scenario, 1, ["flow 0", "moved"]);
+        let moves = times_among_queues(&scenario, 1, ["flow 0", "moved"]);
         let [left, back] = moves[..] else { panic!("{moves:?}") };
         back - left
     };
@@ -84,7 +95,7 @@ fn a_false_alarm_buys_no_second_shortcut() {
     ]);
     let scenario = scenario(40, tunnels.collect(), json!([flow("a", "z", 5.0)]), events);
     let shortcuts =
-        Vec::from_iter((0..24).map(|seed| times_of(&scenario, seed, ["detour a to z", "Better"])));
+        Vec::from_iter((0..24).map(|seed| times_among_queues(&scenario, seed, ["detour a to z", "Better"])));
     assert_eq!(shortcuts.iter().map(Vec::len).max(), Some(1), "{shortcuts:?}");
 }
 

@@ -62,7 +62,21 @@ impl Route {
     }
 
     pub fn hold_left(&self, node: &Node<'_>) -> Span {
-        node.vector.hold_left(node.now, self.dest).max(self.hold.held_until - node.now)
+        node.vector.hold_left(node.now, self.dest).max(self.own_hold_left(node))
+    }
+
+    /// What is left of the hold of flows that are all on detours. A repair of the vector's path does not end that.
+    fn own_hold_left(&self, node: &Node<'_>) -> Span {
+        if node.vector.is_lifted(node.now, self.dest) { Span::ZERO } else { self.hold.held_until - node.now }
+    }
+
+    /// Lifts the hold if flows are on a detour through the tunnel, which has been longer `since` then.
+    pub fn hear_lengthened(&self, node: &mut Node<'_>, tunnel: Tunnel, since: Time) {
+        let flows = node.flows(self.dest);
+        let mut used = self.detours().filter(|&(id, _)| carried(&flows, id) > 0.0);
+        if let Some((_, path)) = used.find(|(_, path)| crosses(&path.steps, tunnel)) {
+            node.vector.note_longer_detour(self.dest, path.steps[0].tunnel.link, since);
+        }
     }
 
     /// Whether the flow is on the vector's path, and the last probe found that this loses over half, or has a hole which
@@ -101,7 +115,7 @@ impl Route {
     pub fn begin_shortcut(&self, node: &mut Node<'_>) -> bool {
         let settling = self.window(node).min(node.vector.window(node.now, self.dest));
         let is_correction = settling > LEAST_WINDOW && self.hold_left(node) == Span::ZERO;
-        is_correction || node.now >= self.hold.held_until && node.vector.begin_hold(node.now, self.dest)
+        is_correction || self.own_hold_left(node) == Span::ZERO && node.vector.begin_hold(node.now, self.dest)
     }
 
     /// Updates the hold for a move off a full tunnel. Returns false if the hold forbids the move. `grown`
@@ -125,9 +139,10 @@ impl Route {
     }
 
     /// Whether the flow may be moved. One that has moved within the hold may not, so that it cannot go back,
-    /// unless a change of topology excuses it. The short window that a new policer opens is no such excuse.
+    /// unless a change of topology or a shift excuses it. The short window that a new policer opens is no such excuse.
     pub fn may_move(&self, node: &Node<'_>, flow: FlowId) -> bool {
         self.excused_for(node) > POLICER_WINDOW
+            || node.vector.is_lifted(node.now, self.dest)
             || self.moved.get(&flow).is_none_or(|(_, stays_until)| node.now >= *stays_until)
     }
 

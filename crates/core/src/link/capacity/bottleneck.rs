@@ -1,20 +1,23 @@
 //! Keeps what is known of one bottleneck: a link's own, or an uplink that several links share.
 //!
-//! A sign of congestion leads to a trial, which sets the limit. From then on the limit lasts only as long as
-//! traffic, ramps or trains keep *meeting* it, that is, running into it.
+//! A sign of congestion leads to a trial, which sets the limit. Traffic *meets* a limit when it runs into it.
+//!
+//! Evidence has ranks. A train gives the first estimate of a line. A limit that traffic has met, or that the operator
+//! has given, stands until a load has passed faster for longer than a [bucket](super::bucket) can explain.
 
 use std::ops::Range;
 
-use super::bucket::Bucket;
+use super::bucket::{Bucket, Passage};
 use super::detector::{Detector, NOTABLE_QUEUE, Sign};
 use super::estimate::{ALIKE, GAIN, LIGHT, Limit, Line};
 use super::load::Load;
 use super::pace::{self, LAG};
 use super::ramp::Ramp;
 use super::sizes::Sizes;
+use super::train::Order;
 use super::trial::{Finding, Trial};
 use super::usage::Shown;
-use crate::link::sample::Sample;
+use crate::link::sample::{Sample, Tally};
 use crate::{Rate, Span, Time};
 
 /// A queue that other people share is sent at most this many times the rate of ours that gets through it. So
@@ -43,9 +46,11 @@ const LEFT_ALONE: Span = Span::secs(5);
 const CONFIRMED_AFTER: Span = Span::secs(2);
 /// A limit that nothing has run into for this long no longer sets a pace.
 const PACES_FOR: Span = Span::secs(60);
-/// A limit that nothing has run into for this long is forgotten, and so is other people's traffic of which there
-/// has been no sign.
+/// Other people's traffic is forgotten once there has been no sign of it for this long. A limit of our own that
+/// nothing has run into for this long begins to [creep](Bottleneck::creep) up.
 pub(super) const KEPT_FOR: Span = Span::secs(600);
+/// A limit that has crept up so often is half as high again, and is forgotten.
+const MOST_CREEPS: u8 = 10;
 
 #[derive(Clone, Copy, Debug, Default)]
 #[expect(clippy::large_enum_variant, reason = "the links of an uplink copy their bottleneck at every tick")]
@@ -67,11 +72,8 @@ pub(super) struct Bottleneck {
     left_at: Time,
     /// `left` is only a limit that one train has refuted, and lasts until a later one.
     pub awaits_train: bool,
-    /// The pace is dropping an overload from one priority, and sparing another. Without the limit both would lose
-    /// packets, so a train alone does not lift it. A shaper's bucket lets some trains pass too fast.
-    pub shields: bool,
-    /// A train would have lifted the limit but for `shields`. Traffic that passes faster now does so at once.
-    is_doubted: bool,
+    /// The pace is holding traffic back, so that traffic can test the limit.
+    is_pressed: bool,
     pub sizes: Sizes,
     bucket: Bucket,
     /// The rate that got through at the last sign of congestion, or the highest that has got through since.
@@ -84,13 +86,17 @@ pub(super) struct Bottleneck {
     met_at: Option<Time>,
     /// When the state file gave the hint. Any other hint is from the configuration, or from traffic that has just failed.
     pub told_at: Option<Time>,
+    /// When traffic first met a limit of about this rate.
+    found_at: Time,
+    /// When the limit last crept up, and how often it has since traffic met it.
+    crept: (Time, u8),
     /// When the limit last changed markedly.
     moved_at: Time,
     /// The share of the pace that is given up so that the tunnel's queue empties.
     backoff: f64,
     congested_until: Time,
     next_trial: Time,
-    /// Until this time, a trial may confirm an earlier one that bursts of loss could explain.
+    /// Until this time, a trial follows an earlier one that settled nothing.
     retried_until: Time,
     /// Until this time the limit rests on a single trial, and is worth a test.
     unconfirmed_until: Time,
@@ -195,15 +201,6 @@ impl Bottleneck {
         };
     }
 
-    /// Call this when a jam on several of the node's links has ended. A limit far under the line's rate was
-    /// then only this link's share of the jam. So it stops setting a pace, and only goes on bounding the
-    /// room.
-    pub fn unjam(&mut self) {
-        if let Some(limit) = self.limit.take_if(|limit| ALIKE * limit.available < self.line.rate) {
-            self.left = Some(limit.capacity());
-        }
-    }
-
     /// Notes that our train is about to queue in a full tunnel, so that the pace backs off to empty that
     /// queue.
     pub fn expect_queue(&mut self, now: Time) {
@@ -238,29 +235,38 @@ impl Bottleneck {
         };
         let usual = limit.and_then(|limit| pace::pace(limit, load, self.backoff).or(most(limit)));
         match self.phase {
-            Phase::Steady => usual,
+            Phase::Steady | Phase::Trial(Trial { train: Some(_), .. }) => usual,
             Phase::Trial(trial) => Some(trial.pace(self.backoff)),
             Phase::Ramp(ramp) => usual.map(|usual| usual.max(ramp.level)),
         }
     }
 
-    /// Ends a trial or a ramp that has lasted too long, and forgets an old limit. If the pace is holding
-    /// traffic back and a test is due, it starts a ramp.
-    pub fn tick(&mut self, now: Time, load: Load) {
+    /// Raises a limit that has long gone untested by a small step each minute, for as long as it keeps out the rate
+    /// that is `asked`. No filler can load a fast line, so traffic must do that. If the limit still holds, it is then
+    /// met by an excess of one step, and not by everyone at once.
+    pub fn creep(&mut self, now: Time, asked: Rate) {
+        let is_old = self.met_at.or(self.told_at).is_some_and(|at| now - at > KEPT_FOR);
+        self.limit.take_if(|limit| is_old && limit.is_shared());
+        let is_due = is_old && now - self.crept.0 > PACES_FOR && !self.is_line_bound();
+        if let Some(limit) = self.limit.as_mut().filter(|limit| is_due && asked > limit.rate) {
+            (*limit, self.crept) = (Limit::exclusive(GAIN * limit.rate), (now, self.crept.1 + 1));
+            self.limit.take_if(|_| self.crept.1 > MOST_CREEPS);
+        }
+    }
+
+    /// Ends a trial or a ramp that has lasted too long. If the pace is holding traffic back and a test is due, it
+    /// starts a ramp. `is_mixed` says that the load has several priorities.
+    pub fn tick(&mut self, now: Time, load: Load, is_mixed: bool) {
         let longest = if self.is_ramping() { LONGEST_RAMP } else { self.rtt + LONGEST_TRIAL };
         if self.is_adjusting() && now - self.acted_at > longest {
             self.interrupt(now);
         }
-        self.limit.take_if(|_| self.met_at.is_some_and(|met| now - met > KEPT_FOR));
-        let is_old = self.told_at.is_some_and(|told| now - told > KEPT_FOR);
-        if is_old && self.is_hearsay() && self.line.rate > ALIKE * self.rate() {
-            self.set_hint(now, None);
-        }
         // Through jitter no train can tell that other people have gone, and filler reaches only so far.
         self.left.take_if(|_| now - self.left_at.max(self.met_at.unwrap_or_default()) > KEPT_FOR);
-        let held_back = self.pace(now, load).is_some_and(|pace| GAIN * load.offered() > pace);
+        self.is_pressed = self.pace(now, load).is_some_and(|pace| GAIN * load.offered() > pace);
         // Firm traffic above the limit is being dropped anyway, so it has nothing to lose by frequent tests.
-        let rarest = if load.firm > self.rate() && !self.shields { LEFT_ALONE } else { RAREST_TEST };
+        // A higher priority beside it has.
+        let rarest = if load.firm > self.rate() && !is_mixed { LEFT_ALONE } else { RAREST_TEST };
         let interval = ((now - self.moved_at) / TESTS_IN_ITS_AGE).min(rarest);
         // A train disturbs a steady line less than a ramp does, and shows as much unless a policer or other
         // people's traffic sets the limit.
@@ -271,7 +277,7 @@ impl Bottleneck {
             self.moved_at = now;
         }
         if let Some(limit) = self.limit
-            && held_back
+            && self.is_pressed
             && needed
             && now - self.acted_at > interval.max(self.rtt + LAG)
             && !self.is_adjusting()
@@ -292,12 +298,30 @@ impl Bottleneck {
         (self.phase, self.acted_at) = (Phase::Ramp(ramp), now);
     }
 
-    /// Takes what a train showed: the `line`, and bounds on what other people leave of it, if the train could
-    /// tell. If only a ramp could show that there is more room, it returns the limit from which that ramp
-    /// would start.
-    pub fn hear_train(&mut self, now: Time, line: Line, left: Option<Range<Rate>>) -> Option<Limit> {
+    /// Whether the `offered` load is under a limit of our own by enough that any bucket fills.
+    pub fn is_saving(&self, offered: Rate) -> bool {
+        self.limit.is_some_and(|limit| !limit.is_shared() && GAIN * offered < limit.rate)
+    }
+
+    /// Whether the limit is new, and a rested train may yet show that it has no bucket.
+    pub fn wants_rested_train(&self, now: Time) -> bool {
+        self.bucket.wants_train() && now - self.found_at < LEFT_ALONE
+    }
+
+    /// Takes a train, the `line` as it is known with that train, and bounds on what other people leave of the line, if the train could tell. If only a ramp could
+    /// show that there is more room, it returns the limit from which that ramp would start.
+    pub fn hear_train(
+        &mut self,
+        now: Time,
+        train: Passage,
+        line: Line,
+        left: Option<Range<Rate>>,
+    ) -> Option<Limit> {
         let was_line_bound = self.is_line_bound();
         self.line = line;
+        if let Some(limit) = self.limit.filter(|limit| train.is_rested && !limit.is_shared()) {
+            self.bucket.hear_rested_train(train, limit.rate);
+        }
         if self.awaits_train && now - self.left_at >= CONFIRMED_AFTER {
             (self.left, self.awaits_train) = (None, false);
         }
@@ -323,19 +347,13 @@ impl Bottleneck {
         }
         if self.is_line_bound() {
             self.met_at = self.met_at.map(|_| now);
-        } else if was_line_bound && (!line.exact || line.rate > ALIKE.sqrt() * limit.rate) {
-            if self.shields {
-                self.is_doubted = true;
-                if !self.is_adjusting() {
-                    self.start_ramp(now, limit, None);
-                }
-                return None;
-            }
-            // An earlier train agreed with the limit, so no policer is in the way. This train shows that the
-            // line may be faster now, and can be believed. It may be so only for a moment, and a grant that is
+        } else if !limit.is_shared() && self.bucket.is_outlasted_by(train, limit.rate) {
+            // The line is faster now. It may be so only for a moment, and a grant that is
             // wrong costs a minute. So the room stays at what traffic has met until a later train agrees.
             (self.limit, self.left) = (None, self.met_at.map(|_| limit.capacity()));
             (self.left_at, self.awaits_train) = (now, self.left.is_some());
+        } else if was_line_bound && self.is_pressed && !self.is_adjusting() {
+            self.start_ramp(now, limit, None);
         }
         self.limit.filter(|_| !self.is_line_bound())
     }
@@ -406,8 +424,7 @@ impl Bottleneck {
     /// Takes a sample that brought no sign of congestion. Traffic that passes faster than the limit, for
     /// longer than any policer's bucket explains, refutes the limit.
     fn pass(&mut self, now: Time, it: &Sample, detector: &Detector, load: Load) {
-        let overdrawn =
-            self.is_doubted || self.bucket.is_overdrawn() || self.limit.is_none_or(Limit::is_shared);
+        let overdrawn = self.bucket.is_overdrawn() || self.limit.is_none_or(Limit::is_shared);
         if let Phase::Ramp(ramp) = &mut self.phase {
             // The ramp climbs freely on a line that has just changed, if it carries TCP or the pace is
             // dropping firm traffic. Such traffic has more to lose by waiting than by overshooting.
@@ -416,6 +433,12 @@ impl Bottleneck {
                 it,
                 overdrawn || age < LEFT_ALONE && load.bulk > 0.0 || age < CHANGEABLE_FOR && dropping,
             );
+            if self.limit.is_some()
+                && load.bulk == 0.0
+                && it.queue > it.queue_before.max(detector.noise() * 2)
+            {
+                ramp.give_way();
+            }
         }
         let Some(rate) = detector.carrying().filter(|_| now >= self.congested_until) else { return };
         self.line.passed(rate);
@@ -471,9 +494,20 @@ impl Bottleneck {
         } else if now >= self.next_trial
             || shared.is_none() && (sign > Sign::Growing || self.limit.is_some_and(Limit::is_shared))
         {
-            (self.phase, self.acted_at) =
-                (Phase::Trial(Trial::new(now, (sign, run), detector, self.limit)), now);
-            self.bucket.ran_dry();
+            let mut trial = Trial::new(now, (sign, run), detector, self.limit);
+            let fits = load.bulk == 0.0 && self.limit.is_none_or(|limit| load.firm < limit.available);
+            if sign == Sign::Losing && !trial.queued && fits && now >= self.retried_until {
+                trial.train = Order::against_loss(
+                    run.offered(),
+                    self.sizes.of_traffic(),
+                    run.all.share(),
+                    self.line.rate,
+                );
+            }
+            (self.phase, self.acted_at) = (Phase::Trial(trial), now);
+            if trial.train.is_none() {
+                self.bucket.ran_dry();
+            }
             // A route moves only once a minute, so the capacity is usually not lowered until the trial has
             // shown how far. It is lowered at once only if an overflow is clearly of our own making.
             if sign == Sign::Overflowing
@@ -490,12 +524,34 @@ impl Bottleneck {
         }
     }
 
+    /// The train that a trial is waiting for.
+    pub fn trial_train(&self) -> Option<Order> {
+        if let Phase::Trial(trial) = self.phase { trial.train } else { None }
+    }
+
+    /// Takes the fate of that train's `cars`, which are none if it could not be sent or counted.
+    pub fn hear_cars(&mut self, now: Time, cars: Tally, detector: &mut Detector) {
+        let Phase::Trial(mut trial @ Trial { train: Some(_), .. }) = self.phase else { return };
+        match trial.hear_cars(now, cars) {
+            Some(finding) => self.conclude(now, finding, &trial, detector),
+            None => {
+                (self.phase, self.acted_at) = (Phase::Trial(trial), now);
+                self.bucket.ran_dry();
+            }
+        }
+    }
+
     fn conclude(&mut self, now: Time, finding: Finding, trial: &Trial, detector: &mut Detector) {
         (self.phase, self.acted_at) = (Phase::Steady, now);
         let jammed = detector.is_jammed();
         let may_be_bursts =
             detector.has_lost_before && !trial.queued && self.limit.is_none() && self.policed_at.is_none();
         match finding {
+            Finding::Open => {
+                // The sign stands, so the next loss brings a trial without a train.
+                (self.acted_at, self.retried_until) = (trial.first.began, now + self.rtt + LONGEST_TRIAL);
+                return;
+            }
             // A run of bursts may have ended by chance. A policer's loss comes back as soon as the load does.
             Finding::Ours(_) if may_be_bursts && now >= self.retried_until => {
                 (self.retried_until, self.congested_until) = (now + RETRIED_WITHIN, now + self.rtt + LINGER);
@@ -538,11 +594,12 @@ impl Bottleneck {
 
     /// Notes that traffic has run into this limit, which replaces any earlier one.
     pub fn meet(&mut self, now: Time, limit: Limit) {
-        self.is_doubted = false;
+        self.crept.1 = 0;
         let known = self.limit.map(|limit| limit.available).or(self.line.exactly());
         let same = known.is_some_and(|known| (known - limit.available).abs() < (ALIKE - 1.0) * limit.rate);
         if !same || self.limit.is_none() {
             self.bucket.forget_depth();
+            self.found_at = now;
         }
         // Even a small fall is a move, so that a ramp tests it at once. Otherwise noise could lower the limit step by
         // step, faster than it is tested.
@@ -571,23 +628,39 @@ mod tests {
     fn room_beyond_a_limit_that_traffic_has_met_takes_two_trains_some_seconds_apart() {
         // A train shows 250 at time 0, and another shows `rate` so many seconds later.
         let room = |(seconds, rate): (u64, Rate)| {
-            let line = |rate| Line { rate, exact: true };
-            let mut bottleneck = Bottleneck { line: line(100.0), ..Bottleneck::default() };
+            let (line, mut bottleneck) = (Passage::example, Bottleneck::default());
             bottleneck.meet(Time(0), Limit::exclusive(100.0));
-            bottleneck.hear_train(Time(0), line(250.0), Some(250.0..250.0));
-            bottleneck.hear_train(Time(0) + Span::secs(seconds), line(rate), None);
+            bottleneck.hear_train(Time(0), line(100.0), line(100.0).line, None);
+            bottleneck.hear_train(Time(0), line(250.0), line(250.0).line, Some(250.0..250.0));
+            bottleneck.hear_train(Time(0) + Span::secs(seconds), line(rate), line(rate).line, None);
             bottleneck.room()
         };
         assert_eq!([(1, 250.0), (3, 100.0), (3, 250.0)].map(room), [100.0, 100.0, 250.0]);
     }
 
     #[test]
+    fn an_old_limit_creeps_up_only_while_it_keeps_traffic_out_and_then_goes() {
+        let limits = |asked| {
+            let mut bottleneck = Bottleneck::default();
+            bottleneck.meet(Time(0), Limit::exclusive(100.0));
+            let limit = |minute: u64| {
+                bottleneck.creep(Time(0) + Span::secs(61 * minute), asked);
+                bottleneck.limit.map(|it| it.rate.round())
+            };
+            let limits: Vec<_> = (0..30).map(limit).collect();
+            [9, 10, 19, 20].map(|minute| limits[minute])
+        };
+        assert_eq!(limits(0.0), [Some(100.0); 4]);
+        assert_eq!(limits(200.0), [Some(100.0), Some(104.0), Some(148.0), None]);
+    }
+
+    #[test]
     fn other_peoples_traffic_is_forgotten_once_there_has_long_been_no_sign_of_it() {
-        let (mut bottleneck, line) = (Bottleneck::default(), Line { rate: 100.0, exact: true });
-        bottleneck.hear_train(Time(0), line, Some(40.0..40.0));
+        let (mut bottleneck, line) = (Bottleneck::default(), Passage::example(100.0));
+        bottleneck.hear_train(Time(0), line, line.line, Some(40.0..40.0));
         let is_whole = [KEPT_FOR / 2, KEPT_FOR * 2].map(|later| {
-            bottleneck.hear_train(Time(0) + later, line, None);
-            bottleneck.tick(Time(0) + later, Load::default());
+            bottleneck.hear_train(Time(0) + later, line, line.line, None);
+            bottleneck.tick(Time(0) + later, Load::default(), false);
             bottleneck.room() == 100.0
         });
         assert_eq!(is_whole, [false, true]);

@@ -182,7 +182,12 @@ impl Detector {
             .rev()
             .take_while(|it| it.standing() > self.noise().min(self.trip_jitter * 2) + NOTABLE_QUEUE / 2);
         let all = queued.fold(Tally::default(), |sum, it| sum + it.all);
-        all.lost > 1.0 + 2.0 * all.packets * self.unqueued_loss.max(SLIGHT_LOSS)
+        all.lost > 1.0 + all.packets * self.usual_loss()
+    }
+
+    /// The most loss that needs no queue to explain it.
+    pub fn usual_loss(&self) -> f64 {
+        2.0 * self.unqueued_loss.max(SLIGHT_LOSS)
     }
 
     /// Whether any hello has lately met a queue, even a short one.
@@ -190,9 +195,23 @@ impl Detector {
         self.history.iter().any(|it| it.queue >= NOTABLE_QUEUE / 4)
     }
 
+    /// Whether there has been no queue or loss for so long.
+    pub fn is_calm_for(&self, now: Time, span: Span) -> bool {
+        self.history.iter().filter(|it| now - it.ended() < span).all(|it| self.is_calm(it))
+    }
+
     /// The latest sample, if a queue stood in it well above the noise.
     pub fn standing(&self) -> Option<Sample> {
         self.history.back().filter(|it| it.standing() > self.noise() * 2).copied()
+    }
+
+    /// The latest samples in which such a queue stood, joined, if they are enough to give a rate.
+    pub fn lately_standing(&self) -> Option<Sample> {
+        let standing = self.history.iter().rev().take_while(|it| it.standing() > self.noise() * 2);
+        let mut runs = standing.scan(None, |run: &mut Option<Sample>, it| {
+            Some(*run.insert(run.map_or(*it, |later| it.join(later))))
+        });
+        runs.find(|run| run.length >= RECENT / 2 && run.all.packets >= ENOUGH_PACKETS)
     }
 
     /// The range of the queues that hellos met in the last second, widened by the noise at both ends. It is

@@ -24,8 +24,7 @@
 //! # Invariants
 //! 1. A limit is no higher than the rate that arrived while the bottleneck was never idle. Far under the
 //!    line's rate, delay alone sets no limit unless it grows steadily.
-//! 2. A limit is dropped once more has passed than a policer's bucket can explain, or once a train shows that
-//!    its cause has gone.
+//! 2. A limit is dropped only once more has passed than it and a bucket can explain.
 //! 3. A queue that our load does not explain leaves no room until a train finds some. It moves no traffic
 //!    that is already there.
 //! 4. Loss does not count as the path's own until a trial has said so, unless it is too slight for a trial or
@@ -150,8 +149,6 @@ pub(crate) struct Capacity {
     jammed_until: Time,
     /// Another link of this node is jammed now.
     beside_jam: bool,
-    /// This link and another have been jammed at the same time, and this link has not been calm since.
-    shared_jam: bool,
     /// When another link of this node last sent filler.
     beside_filler: Option<Time>,
     /// When this link last ran a ramp.
@@ -357,6 +354,11 @@ impl Capacity {
         self.detector.own_loss
     }
 
+    /// See [`Detector::usual_loss`].
+    pub fn usual_loss(&self) -> f64 {
+        self.detector.usual_loss()
+    }
+
     pub fn host_limit(&self, now: Time) -> Option<Rate> {
         self.far_host.capacity(now)
     }
@@ -482,15 +484,9 @@ impl Capacity {
         if self.bottleneck.limit.is_some_and(Limit::is_shared) {
             self.shared_until = now + FLOODED_FOR;
         }
-        self.shared_jam |= self.beside_jam && now < self.jammed_until;
-        let calm = now > self.troubled_until && !self.is_congested(now) && !self.is_flooded();
-        if calm && std::mem::take(&mut self.shared_jam) {
-            self.bottleneck.unjam();
-        }
         self.size_packets(now);
-        self.bottleneck.shields =
-            self.meter.has_several_priorities() && self.load().firm > self.bottleneck.rate();
-        self.bottleneck.tick(now, self.load());
+        self.bottleneck.creep(now, self.schedule.asked(now));
+        self.bottleneck.tick(now, self.load(), self.meter.has_several_priorities());
         if let Some(rate) = self.bottleneck.wanted_test(now) {
             self.schedule.ask(now, rate);
         }
@@ -645,12 +641,17 @@ mod tests {
 
     #[test]
     fn a_limit_is_kept_for_the_next_run_until_a_second_train_has_refuted_it() {
-        let line = |rate| estimate::Line { rate, exact: true };
+        let line = bucket::Passage::example;
         let mut capacity = Capacity::new(Time(0), None, false);
-        capacity.bottleneck.line = line(100.0);
         capacity.bottleneck.meet(Time(0), Limit::exclusive(100.0));
+        capacity.bottleneck.hear_train(Time(0), line(100.0), line(100.0).line, None);
         let limits = [0, 3].map(|seconds| {
-            capacity.bottleneck.hear_train(Time(0) + Span::secs(seconds), line(250.0), None);
+            capacity.bottleneck.hear_train(
+                Time(0) + Span::secs(seconds),
+                line(250.0),
+                line(250.0).line,
+                None,
+            );
             (capacity.limit(), capacity.limit_to_keep())
         });
         assert_eq!(limits, [(None, Some(100.0)), (None, None)]);

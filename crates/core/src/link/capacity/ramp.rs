@@ -50,6 +50,12 @@ impl Ramp {
         self.levelled = if self.level < most { Span::ZERO } else { self.levelled + it.length };
     }
 
+    /// Takes back nearly all of the excess, because a hello has met a queue. That may be chance, so a little is
+    /// left to tell. The traffic in the tunnel then waits only for what was sent in one round trip.
+    pub fn give_way(&mut self) {
+        self.level = self.level.min((self.level / GENTLE).max(GAIN * self.from.available));
+    }
+
     /// Whether the ramp can show no more, because the load that the link is `carrying` has reached the top or
     /// has not followed the level. `overdrawn` says that no bucket can explain what has passed. A ramp with
     /// filler must prove room for a whole hold, so it stays at the top for a while.

@@ -18,18 +18,10 @@ impl Capacity {
         if let Some(survey) = self.survey.as_mut().filter(|it| !it.is_over(now)) {
             let rate = survey.enough.min(STEP * survey.bottleneck.line.rate).max(LEAST_ASKED);
             survey.schedule.ask(now, rate);
-            // A ramp against a hint takes longer than a survey, and no train leaves meanwhile.
-            let is_capped = self.keeps_limit() || self.bottleneck.beside_hint().is_some();
+            // A ramp against a limit takes longer than a survey, and no train leaves meanwhile.
+            let is_capped = self.bottleneck.limit.is_some();
             self.measure(now, if is_capped { rate.min(self.bottleneck.room()) } else { rate });
         }
-    }
-
-    /// Whether a survey is under way beside a limit that traffic has met and that a train could refute. Its trains
-    /// must not do so, since on an idle link they pass a shaper with the help of its full bucket.
-    pub(super) fn keeps_limit(&self) -> bool {
-        let bottleneck = &self.bottleneck;
-        let is_met = bottleneck.limit.is_some() && bottleneck.beside_hint().is_none();
-        self.survey.is_some() && is_met && bottleneck.is_line_bound()
     }
 
     /// The survey, if it wants a train now.

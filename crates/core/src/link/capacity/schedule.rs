@@ -7,6 +7,7 @@
 
 use super::bottleneck::{Bottleneck, RAREST_TEST};
 use super::estimate::{ALIKE, GAIN, ROUGHLY};
+use super::train::{FEWEST_CARS, LARGE, LONGEST, MANY_CARS, MOST_CARS, Order, USUAL};
 use crate::link::allowance::LEAST_PACKET;
 use crate::link::sample::FILLER_BYTES;
 use crate::{Rate, Span, Time};
@@ -20,27 +21,13 @@ const MOST_MISSES: i32 = 4;
 /// The longest interval while traffic that asks for room is kept out by a mere suspicion of other people's
 /// traffic.
 const INTERVAL_IN_DOUBT: Span = Span::secs(5);
-/// How long a train usually takes to pass the bottleneck.
-const USUAL: Span = Span::millis(6);
 /// How long a train takes on a line that our traffic fills, unless the line is a shared uplink.
 const ON_A_FULL_LINE: Span = Span::millis(4);
 /// Through jitter, a train is made to last this many times the jitter.
 const TIMES_JITTER: u64 = 24;
-/// The longest that a train lasts, unless twice the jitter is more. Nearly any buffer holds this much.
-const LONGEST: Span = Span::millis(32);
-/// The number of cars in the shortest train that is planned.
-const FEWEST_CARS: f64 = 8.0;
-/// The usual bound on the cars that a link is sent in quick succession. Through heavy jitter, it doubles with
-/// each train that falls short.
-const MANY_CARS: f64 = 200.0;
-/// No train has more cars than this.
-const MOST_CARS: f64 = 1000.0;
 /// A train looks for this many times the room that new traffic asks for. Other people's traffic may hide in a
 /// line that is several times as fast as the request.
 const FOR_A_NEWCOMER: f64 = 4.0;
-/// A train of this many cars is too large for chance to space them evenly. It gives an upper bound if it
-/// lasts for two batches.
-pub(super) const LARGE: usize = 100;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Schedule {
@@ -64,16 +51,6 @@ pub(super) struct Schedule {
     misses: i32,
     /// Twice the upper bound on the line's rate that the last train gave, if it gave one.
     most: Option<Rate>,
-}
-
-/// A train to send.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Order {
-    pub cars: usize,
-    /// The size of each on the tunnel.
-    pub size: usize,
-    /// The rate at which the train is expected to pass.
-    pub rate: Rate,
 }
 
 impl Schedule {
@@ -114,6 +91,11 @@ impl Schedule {
     /// Whether the interval is still at its shortest, as it is just after the link's room has changed.
     pub fn is_fresh(&self) -> bool {
         self.interval <= FIRST_INTERVAL
+    }
+
+    /// How long ago the last train left.
+    pub fn rest(&self, now: Time) -> Span {
+        now - self.last
     }
 
     fn spent(&self, now: Time) -> usize {

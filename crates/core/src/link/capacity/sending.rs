@@ -1,14 +1,14 @@
 //! Sends a link's trains, its filler and the hellos that feel for trains, and acts on what each train shows.
 
+use super::bucket::Passage;
 use super::detector::{BUSY, NOTABLE_QUEUE};
 use super::estimate::{ALIKE, GAIN, Line};
-use super::schedule::Order;
-use super::train::{Feeler, Train};
+use super::train::{Feeler, Occasion, Order, Train};
 use super::{ANSWERED_WITHIN, Capacity};
 use crate::link::allowance::{Allowance, Allowances, LEAST_PACKET};
 use crate::link::budget::LIGHT_DATA;
 use crate::link::liveness::TICK;
-use crate::link::sample::FILLER_HEADERS;
+use crate::link::sample::{FILLER_HEADERS, Sample, Tally};
 use crate::wire::{Packet, Reach};
 use crate::{Rate, Span, Time};
 
@@ -18,6 +18,8 @@ const MOST_FILLER: Rate = 12.5e6;
 const MOST_FILLER_PACKETS: f64 = 40e3;
 /// No ramp starts on a tunnel that has lately lost more than this. Filler would hide whether it has failed.
 const MOST_LOSS: f64 = 0.25;
+/// A bucket that has filled for this long has tokens for a whole train, even under a load of 96%.
+const RESTED_AFTER: Span = Span::secs(1);
 /// Filler leaves in clumps this far apart.
 const CLUMP: Span = Span::millis(1);
 
@@ -45,7 +47,22 @@ impl Capacity {
             && (self.feeler.before < self.detector.noise() + NOTABLE_QUEUE * 2)
             && (owed
                 || self.due_survey(now).is_some()
-                || self.leads() && self.schedule.is_due(now, &self.bottleneck, self.busy_load()))
+                || self.leads()
+                    && (self.schedule.is_due(now, &self.bottleneck, self.busy_load())
+                        || self.is_bucket_due(now)))
+    }
+
+    /// Whether any bucket has had time to save up tokens for a train.
+    fn is_rested(&self, now: Time) -> bool {
+        self.bottleneck.is_saving(self.busy_load())
+            && !self.is_congested(now)
+            && self.schedule.rest(now) > RESTED_AFTER
+            && self.detector.is_calm_for(now, RESTED_AFTER)
+    }
+
+    /// Whether a train should ask whether a new limit has a bucket. Later the line may have grown, and no train can tell.
+    fn is_bucket_due(&self, now: Time) -> bool {
+        self.bottleneck.wants_rested_train(now) && self.is_rested(now)
     }
 
     /// Whether the next train will be long enough to be felt on the node's other links, which must then send
@@ -74,7 +91,7 @@ impl Capacity {
             (self.jitter().max(self.trip_jitter), self.membership.is_some()),
             allowance.most(),
         )?;
-        allowance.has(now, order.cars * order.size.max(LEAST_PACKET)).then_some((order, allowance))
+        allowance.has(now, order.price()).then_some((order, allowance))
     }
 
     pub(super) fn can_afford_train(&self, now: Time, allowances: &mut Allowances) -> bool {
@@ -84,9 +101,9 @@ impl Capacity {
     /// Starts a train, if the node can afford it. Returns the time at which the feelers are to leave.
     pub(super) fn start_train(&mut self, now: Time, allowances: &mut Allowances, late: bool) -> Option<Time> {
         let (order, allowance) = self.order(now, allowances, late)?;
-        allowance.spend(now, order.cars * order.size.max(LEAST_PACKET));
-        self.trains_sent = self.trains_sent.wrapping_add(1);
-        let lasts = self.train.insert(Train::new(now, self.trains_sent, order)).lasts;
+        allowance.spend(now, order.price());
+        let lasts =
+            self.dispatch(now, order, if self.is_rested(now) { Occasion::Rest } else { Occasion::Load });
         if self.needs_feelers() && self.bottleneck.line.exact {
             self.schedule.last_with_feelers = Some(now);
         }
@@ -99,6 +116,25 @@ impl Capacity {
         }
         self.send_feeler(now + lasts / 2);
         Some(now + lasts / 2)
+    }
+
+    /// Has a train leave, and returns how long it is expected to last.
+    fn dispatch(&mut self, now: Time, order: Order, occasion: Occasion) -> Span {
+        self.trains_sent = self.trains_sent.wrapping_add(1);
+        self.train.insert(Train::new(now, self.trains_sent, order, occasion)).lasts
+    }
+
+    /// Starts the train that a trial is waiting for. If the node cannot afford it, the trial goes on without.
+    pub(super) fn serve_trial(&mut self, now: Time, allowances: &mut Allowances, late: bool) {
+        let is_free = self.leads() && self.train.is_none() && !self.passive;
+        let Some(order) = self.bottleneck.trial_train().filter(|_| is_free) else { return };
+        let allowance = if late { &mut allowances.troubled } else { &mut allowances.sound };
+        if allowance.has(now, order.price()) {
+            allowance.spend(now, order.price());
+            self.hello_at = Some(now + self.dispatch(now, order, Occasion::Trial));
+        } else {
+            self.bottleneck.hear_cars(now, Tally::default(), &mut self.detector);
+        }
     }
 
     /// Schedules a hello to leave `at` this time, and measure the queue of a train.
@@ -120,6 +156,15 @@ impl Capacity {
         feeling
     }
 
+    /// Takes the cars of a trial's train out of a sample. They overload nothing, so the rest of it still tells of the path.
+    pub fn without_trial_cars(&mut self, mut it: Sample) -> Sample {
+        if let Some(train) = self.train.as_mut().filter(|it| it.occasion == Occasion::Trial) {
+            let cars = std::mem::take(&mut it.filler);
+            (train.counted, it.all) = (train.counted + cars, it.all - cars);
+        }
+        it
+    }
+
     pub fn hear_report(&mut self, now: Time, reach: Reach) {
         self.train.iter_mut().for_each(|train| train.report = Some(reach));
         self.finish_train(now);
@@ -129,6 +174,9 @@ impl Capacity {
     pub(super) fn finish_train(&mut self, now: Time) {
         let is_over = |it: &mut Train| it.is_accounted_for() || now - it.first.0 > self.rtt + ANSWERED_WITHIN;
         let Some(train) = self.train.take_if(is_over) else { return };
+        if train.occasion == Occasion::Trial {
+            return self.bottleneck.hear_cars(now, train.counted, &mut self.detector);
+        }
         let (mut reach, mut line, offered) = (
             train.reach(self.meter.load.offered()),
             self.bottleneck.line,
@@ -140,9 +188,12 @@ impl Capacity {
             reach.most = Rate::INFINITY;
         }
         line.reported(reach);
+        let mut shown = Line::default();
+        shown.reported(reach);
         let known = self.bottleneck.line.exactly().filter(|_| !line.exact);
-        let is_bucket = known.is_some_and(|rate| train.may_owe_to_bucket(line.rate / rate));
-        if (self.keeps_limit() || is_bucket) && line.rate > self.bottleneck.line.rate {
+        if known.is_some_and(|rate| train.may_owe_to_bucket(line.rate / rate))
+            && line.rate > self.bottleneck.line.rate
+        {
             line = self.bottleneck.line;
         }
         self.bottleneck.sizes.hear_train(train.size as f64, reach.most, self.bottleneck.line);
@@ -158,7 +209,9 @@ impl Capacity {
             let left = met.and_then(|met| train.left(line.rate, offered, met, self.noise()));
             let wanted =
                 (ALIKE * self.schedule.asked_lately(now)).min(line.exactly().unwrap_or(Rate::INFINITY));
-            let doubted = self.bottleneck.hear_train(now, line, left).filter(|from| {
+            let is_rested = train.occasion == Occasion::Rest && self.bottleneck.is_saving(offered);
+            let passage = Passage { line: shown, bytes: train.bytes(), is_rested };
+            let doubted = self.bottleneck.hear_train(now, passage, line, left).filter(|from| {
                 // A ramp with filler is started only to prove room that has been asked for, and that no train
                 // can show. Traffic that presses on a limit tests it without filler.
                 let trains_fail = self.bottleneck.left.is_some()
@@ -250,7 +303,8 @@ mod tests {
     fn line_after(cars: usize, least: Rate, most: Rate) -> Rate {
         let mut capacity = Capacity::new(Time(0), None, false);
         capacity.bottleneck.line = Line { rate: 750e3, exact: true };
-        capacity.train = Some(Train::new(Time(0), 0, Order { cars, size: FILLER_BYTES, rate: 750e3 }));
+        capacity.train =
+            Some(Train::new(Time(0), 0, Order { cars, size: FILLER_BYTES, rate: 750e3 }, Occasion::Load));
         capacity.hear_report(Time(0) + ANSWERED_WITHIN * 2, Reach { least, most });
         capacity.bottleneck.line.rate
     }

@@ -4,11 +4,16 @@
 //! factor `(R + X) / L`, which is also what we offer divided by what we get through. That factor is a linear
 //! function of `R`, so two different loads give both `L` and `X`. If the factor is the same at both loads,
 //! our load has nothing to do with the congestion.
+//!
+//! Sending less costs firm traffic delay and packets. So where there is loss but no queue, a train asks first whether
+//! a policer is in the way. One that is dropping has no tokens for the cars, while a line that loses at random passes
+//! them like any other packets.
 
 use super::detector::{Detector, SIGNIFICANT, Sign};
 use super::estimate::{ALIKE, GAIN, Limit, Line, ROUGHLY};
 use super::pace::MOST_BACKOFF;
-use crate::link::sample::{ENOUGH_PACKETS, Sample};
+use super::train::Order;
+use crate::link::sample::{ENOUGH_PACKETS, Sample, Tally};
 use crate::{Rate, Span, Time};
 
 /// The lower load is watched for at least this long.
@@ -30,6 +35,8 @@ pub(super) struct Trial {
     pub queued: bool,
     /// The limit before the trial, which is restored if the congestion turns out not to be ours.
     pub before: Option<Limit>,
+    /// The train whose fate is awaited. Until that is known, nothing is held back.
+    pub train: Option<Order>,
     since: Time,
     /// The samples since the trial began, joined.
     after: Option<Sample>,
@@ -42,6 +49,8 @@ pub(super) enum Finding {
     Ours(Limit),
     /// The congestion did not respond to our load. This share of packets is lost whatever we send.
     NotOurs(f64),
+    /// The loss has spared the train. It may have ended, or hit only data, as that of an overloaded host does.
+    Open,
 }
 
 /// How much larger a share of the load got through in the sample `it` than in the `other`, in standard
@@ -63,7 +72,20 @@ fn improvement(it: &Sample, other: &Sample, detector: &Detector) -> f64 {
 impl Trial {
     pub fn new(now: Time, (sign, first): (Sign, Sample), detector: &Detector, before: Option<Limit>) -> Self {
         let (passed, queued) = (detector.passed(&first), detector.is_busy(&first));
-        Self { sign, queued, first, passed, before, since: now, after: None, busy: None }
+        Self { sign, queued, first, passed, before, train: None, since: now, after: None, busy: None }
+    }
+
+    /// Takes the fate of the train's `cars`. If more were lost than chance explains, the lower load begins.
+    pub fn hear_cars(&mut self, now: Time, cars: Tally) -> Option<Finding> {
+        (self.train, self.since) = (None, now);
+        let loss = self.first.all.share();
+        let (expected, chance) = (loss * cars.packets, SIGNIFICANT * (loss * cars.packets).sqrt());
+        // The loss itself was measured on few packets, and may be out by a factor of two.
+        match cars.lost {
+            lost if lost >= (2.0 * expected + chance).min(expected.midpoint(cars.packets)) => None,
+            lost if lost > (expected / 2.0 - chance).max(0.0) => Some(Finding::NotOurs(loss)),
+            _ => Some(Finding::Open),
+        }
     }
 
     /// The lower load to send during the trial. `backoff` is the share that must be given up to empty the
@@ -76,7 +98,7 @@ impl Trial {
     pub fn observe(&mut self, it: Sample, detector: &Detector, line: Line) -> Option<Finding> {
         // Samples in which the lower pace had yet to take effect are skipped. It may take a tick to hold a
         // flood back.
-        if it.began <= self.since || it.offered() > ROUGHLY * self.passed {
+        if self.train.is_some() || it.began <= self.since || it.offered() > ROUGHLY * self.passed {
             return None;
         }
         if detector.is_busy(&it) {

@@ -10,18 +10,23 @@
 //! wide port that a narrow tunnel merely crosses. The links part again after two tests in a row in which one
 //! does not feel the other. Links that share an uplink without knowing it take each other for other people's
 //! traffic.
+//!
+//! A shaper's bucket lets trains through unfelt. The links behind it show themselves only by jamming together, and each
+//! then takes its share for its limit. Separate shapers may do that too. So such links are joined only once one of them
+//! has passed more than its share, and the sum of the shares is then the uplink's limit.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::bottleneck::Bottleneck;
 use super::detector::NOTABLE_QUEUE;
-use super::estimate::{ALIKE, Limit, ROUGHLY};
+use super::estimate::{ALIKE, Limit, Line, ROUGHLY};
 use super::load::Load;
 use super::pace::LAG;
 use super::{ANSWERED_WITHIN, Capacity, Membership, UplinkId};
 use crate::link::allowance::Allowances;
-use crate::{LinkId, Rate, Time};
+use crate::link::sample::Sample;
+use crate::{LinkId, Rate, Span, Time};
 
 /// Two links of an uplink part once this many tests in a row say that they share nothing. One such test may
 /// be chance.
@@ -41,6 +46,8 @@ pub(crate) struct Uplinks {
     felt: BTreeMap<(usize, usize), u8>,
     /// The indices of the links of each uplink.
     groups: Vec<Vec<usize>>,
+    /// For each link that our load has jammed together with others, the rates that all of them delivered in the last such jam.
+    jams: BTreeMap<usize, Vec<(usize, Rate)>>,
 }
 
 fn each<L: AsMut<Capacity>>(links: &mut [Option<L>]) -> impl Iterator<Item = (usize, &mut Capacity)> {
@@ -49,6 +56,21 @@ fn each<L: AsMut<Capacity>>(links: &mut [Option<L>]) -> impl Iterator<Item = (us
 
 fn at<L: AsMut<Capacity>>(links: &mut [Option<L>], index: usize) -> &mut Capacity {
     links[index].as_mut().expect("a link is forgotten before it is removed").as_mut()
+}
+
+/// Whether the link's own line accounts for all that it delivered.
+fn fills(line: Line, it: &Sample) -> bool {
+    line.exact && ALIKE * it.delivered() > line.rate
+}
+
+/// The sum of the rates in a jam, unless the line of one of its links cannot have passed that much.
+fn delivered_together<L: AsMut<Capacity>>(jam: &[(usize, Rate)], links: &mut [Option<L>]) -> Option<Rate> {
+    let sum = jam.iter().map(|it| it.1).sum();
+    jam.iter().all(|it| sum < ALIKE * at(links, it.0).bottleneck.line.rate).then_some(sum)
+}
+
+fn meet_one_queue(a: &Sample, b: &Sample, noise: Span) -> bool {
+    (a.queue.max(b.queue) - a.queue.min(b.queue) - noise).as_secs() < (ALIKE - 1.0) * a.queue.as_secs()
 }
 
 impl Uplinks {
@@ -62,6 +84,8 @@ impl Uplinks {
         links: &mut [Option<L>],
     ) {
         self.read_test(now, links);
+        self.note_jam(now, links);
+        self.join_jammed(now, links);
         self.compare_queues(now, links);
         self.part_by_queues(now, links);
         let jams = each(links).filter(|(_, link)| now < link.jammed_until).count();
@@ -76,6 +100,7 @@ impl Uplinks {
         for index in (self.last + 1..links.len()).chain(0..links.len().min(self.last + 1)) {
             let Some(link) = links[index].as_mut().map(L::as_mut) else { continue };
             link.buy_filler(now, allowances, late);
+            link.serve_trial(now, allowances, late);
             if !link.wants_train(now) {
                 continue;
             }
@@ -101,6 +126,7 @@ impl Uplinks {
     /// Takes a link out of its uplink. Call it before the link is removed.
     pub fn forget<L: AsMut<Capacity>>(&mut self, now: Time, link: LinkId, links: &mut [Option<L>]) {
         self.test.take_if(|test| test.0 == link.index());
+        self.jams.retain(|_, jam| jam.iter().all(|it| it.0 != link.index()));
         self.felt.retain(|&(from, to), _| from != link.index() && to != link.index());
         self.regroup(now, links);
     }
@@ -143,6 +169,43 @@ impl Uplinks {
         self.regroup(now, links);
     }
 
+    /// Notes the links that stand in a queue of one length, if it is of our making and no link's line explains it.
+    fn note_jam<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
+        let jammed = each(links).filter(|(_, link)| link.leads() && link.is_congested(now)).filter_map(
+            |(index, link)| {
+                let it = link.detector.lately_standing().filter(|it| !fills(link.bottleneck.line, it))?;
+                Some((index, it, link.detector.noise()))
+            },
+        );
+        let jammed: Vec<_> = jammed.collect();
+        for &(index, sample, noise) in &jammed {
+            let beside = jammed.iter().filter(|it| meet_one_queue(&sample, &it.1, noise));
+            let jam: Vec<_> = beside.map(|it| (it.0, it.1.delivered())).collect();
+            if jam.len() > 1 && at(links, index).bottleneck.limit.is_some_and(|it| !it.is_shared()) {
+                self.jams.extend(jam.iter().map(|it| (it.0, jam.clone())));
+            }
+        }
+    }
+
+    /// Joins the links of a jam once one of them has passed clearly more than its share of it.
+    fn join_jammed<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
+        let has_outgrown = |&(&index, jam): &(&usize, &Vec<(usize, Rate)>)| {
+            let bottleneck = &at(links, index).bottleneck;
+            let is_over = |rate| jam.iter().any(|&(it, share)| it == index && rate > ALIKE * share);
+            match bottleneck.limit {
+                Some(limit) => bottleneck.paces(now) && is_over(limit.available),
+                None => !bottleneck.is_congested(now),
+            }
+        };
+        let Some((&index, jam)) = self.jams.iter().find(has_outgrown) else { return };
+        let is_possible = delivered_together(jam, links).is_some();
+        for &(other, _) in jam.iter().filter(|it| is_possible && it.0 != index) {
+            self.felt.extend([(index, other), (other, index)].map(|pair| (pair, MISSES)));
+        }
+        self.regroup(now, links);
+        self.jams.remove(&index);
+    }
+
     /// Finds uplinks that are already full, where no train would fit into the queue.
     ///
     /// A jammed link that passes far less than its line's rate shares its queue with something, and links
@@ -170,12 +233,8 @@ impl Uplinks {
             let (mut others, mut delivered) = (Vec::new(), sample.delivered());
             for &(other, it) in queues.iter().filter(|(other, _)| *other != first && !joined.contains(other))
             {
-                let (line, apart) = (
-                    at(links, other).bottleneck.line,
-                    it.queue.max(sample.queue) - it.queue.min(sample.queue),
-                );
-                let is_own = line.exact && ALIKE * it.delivered() > line.rate;
-                let is_same = (apart - noise).as_secs() < (ALIKE - 1.0) * sample.queue.as_secs();
+                let line = at(links, other).bottleneck.line;
+                let (is_own, is_same) = (fills(line, &it), meet_one_queue(&sample, &it, noise));
                 if is_same && !is_own && line.rate < ROUGHLY * rate && delivered + it.delivered() < fits.end {
                     others.push(other);
                     delivered += it.delivered();
@@ -269,7 +328,7 @@ impl Uplinks {
         }
         for members in groups.iter().filter(|members| !self.groups.contains(members)) {
             // Each member's limit was only what the other members left it. So a new uplink starts from the
-            // best-known line, and not from their limits.
+            // best-known line, and from what its members delivered together in a jam.
             let lines = members.iter().map(|&index| at(links, index).bottleneck.line);
             let mut bottleneck = Bottleneck::default();
             bottleneck.line = lines.max_by_key(|line| (line.exact, line.rate as u64)).unwrap_or_default();
@@ -282,6 +341,14 @@ impl Uplinks {
             {
                 bottleneck.meet(now, Limit::exclusive(rate));
             }
+            let jams = members.iter().filter_map(|index| self.jams.remove(index));
+            let jams = jams.filter(|jam| jam.iter().all(|it| members.contains(&it.0)));
+            let jams = jams.filter_map(|jam| delivered_together(&jam, links));
+            if let Some(rate) = jams.reduce(Rate::max) {
+                bottleneck.meet(now, Limit::exclusive(rate));
+            }
+            // Earlier samples count only one link's traffic.
+            bottleneck.interrupt(now);
             for &index in members {
                 let link = at(links, index);
                 (link.bottleneck, link.schedule.last_with_feelers) = (bottleneck, None);
@@ -326,7 +393,6 @@ fn act_as_one<L: AsMut<Capacity>>(now: Time, members: &[usize], links: &mut [Opt
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Span;
 
     impl AsMut<Capacity> for Capacity {
         fn as_mut(&mut self) -> &mut Capacity {

@@ -232,16 +232,6 @@ impl Vector {
         !works || self.held_at(now, slot) == Span::ZERO || self.cover(slot).is_some_and(is_same)
     }
 
-    /// Starts a route's hold. A member's binds its group's route too, since a change of that may move the member's.
-    pub(super) fn hold(&mut self, now: Time, slot: Slot) {
-        let member = self.dests[slot].member;
-        let group = member.group.filter(|_| member.listings > 0).and_then(|it| self.group_slot(it));
-        for slot in group.into_iter().chain([slot]) {
-            self.dests[slot].hold_until = now + self.law.hold;
-            self.forgone.remove(&slot);
-        }
-    }
-
     /// Retires the members' own routes from the edge of the network inwards. A neighbour that uses ours has a greater
     /// label, so ours is retracted once no such neighbour announces one. A leaf announces nothing, so it keeps asking
     /// for a route that its hold forbids it to leave.

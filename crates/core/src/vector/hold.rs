@@ -1,0 +1,200 @@
+//! Decides when a route may change.
+//!
+//! A route that changes for a mere gain starts its *hold*, and may not change again for a minute. A route whose next hop
+//! is gone is repaired whatever its hold. Any other change within the hold needs an [`Excuse`].
+//!
+//! The hold's timer binds the destination's detours too. The further excuses that flows have for leaving an overflow
+//! are in `ingress/route/hold.rs`.
+
+use super::Vector;
+use super::dest::{Dest, bit};
+use super::margins::{could_contend, is_large_gain, margin};
+use super::shifts::News;
+use super::slots::Slot;
+use crate::link::FAILED;
+use crate::{LinkId, Metric, NodeId, Span, Time};
+
+/// The length of a settling window: how long after a change of topology routes may change in spite of their
+/// holds. Noticing the change may itself take two seconds, and the network must be steady after ten.
+pub(crate) const SETTLING: Span = Span::millis(7500);
+/// A route takes up no invitation that has less than this left to run. News of a change of topology has
+/// spread by then, so a gain that shows so late has some other cause.
+const STALE: Span = Span::secs(2);
+/// A flow may return to a path in two steps, by a relay's change and then by ours. Steps within this time are one
+/// move, so a return that can wait does so for this much beyond the hold.
+const ONE_MOVE: Span = Span::secs(1);
+
+/// Why a route may take another next hop although it is on hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Excuse {
+    /// A tunnel or a node on its path has just come, gone or failed, which opens a *settling window*. Or one has come on a
+    /// better path, which *invites* the route there. The route may change at once, and that ends its hold.
+    Topology,
+    /// Its path has a hole or loses over half, and another does not. The change starts a new hold.
+    Dark,
+    /// A tunnel on its path has just become longer, or one on a far better path shorter. The old path still works, so the
+    /// route asks for room as usual. The change starts a hold that no other shift lifts. So however many tunnels swing,
+    /// a route changes at most twice a minute.
+    Shift,
+}
+
+impl Vector {
+    pub(super) fn excuse(&self, now: Time, slot: Slot) -> Option<Excuse> {
+        match () {
+            () if self.is_settling(now, slot) => Some(Excuse::Topology),
+            () if self.is_dark(slot) => Some(Excuse::Dark),
+            () if self.is_shifted(now, slot) => Some(Excuse::Shift),
+            () => None,
+        }
+    }
+
+    /// Whether a shift lifts the hold, and makes another next hop far better.
+    fn is_shifted(&self, now: Time, slot: Slot) -> bool {
+        self.lifting(now, slot).is_some_and(|news| {
+            self.better_at(slot).is_some_and(|(best, gain)| {
+                is_large_gain(gain, best.metric) && news.shift.is_shorter == (best.link == news.link)
+            })
+        })
+    }
+
+    /// The shift that lifts the route's hold. None lifts a hold that began after it, since that change has answered it.
+    fn lifting(&self, now: Time, slot: Slot) -> Option<&News> {
+        self.shifted.get(&slot).filter(|News { shift, .. }| {
+            now < shift.since + SETTLING
+                && self.dests[slot].hold_until <= shift.since + self.law.hold
+                && !self.firm.contains_key(&slot)
+        })
+    }
+
+    /// Whether a shift lets the flows to `dest` move once, as if there were no hold.
+    pub fn is_lifted(&self, now: Time, dest: NodeId) -> bool {
+        let Some(own) = self.slot(dest).filter(|_| !self.shifted.is_empty()) else { return false };
+        // A member's flows may have moved since its group's route was lifted.
+        let is_unchanged = |news: &News| self.dests[own].hold_until <= news.shift.since + self.law.hold;
+        self.way(dest).into_iter().chain([own]).any(|slot| self.lifting(now, slot).is_some_and(is_unchanged))
+    }
+
+    /// What is left of the destination's settling window.
+    pub fn window(&self, now: Time, dest: NodeId) -> Span {
+        let slots = self.slot(dest).into_iter().chain(self.way(dest));
+        slots.map(|slot| self.dests[slot].settle_until - now).max().unwrap_or_default()
+    }
+
+    /// What is left of the route's hold, even if a settling window lets the route change meanwhile. It is zero
+    /// while a shift lifts the hold.
+    pub fn hold_left(&self, now: Time, dest: NodeId) -> Span {
+        let slot = self.slot(dest).filter(|_| !self.is_lifted(now, dest));
+        slot.map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
+    }
+
+    /// When the next hop changed, if the route is still on the hold that this started.
+    pub fn switched(&self, now: Time, dest: NodeId) -> Option<Time> {
+        let Dest { changed, hold_until, .. } = self.dests[self.slot(dest)?];
+        (now < hold_until && hold_until == changed + self.law.hold).then_some(changed)
+    }
+
+    /// Whether the next hop may change regardless of the hold, and without starting one. It may in the
+    /// route's settling window, or if the best link has invited the route.
+    pub fn may_settle(&self, now: Time, dest: NodeId) -> bool {
+        self.way(dest).is_some_and(|slot| self.is_settling(now, slot))
+    }
+
+    fn is_settling(&self, now: Time, slot: Slot) -> bool {
+        let Dest { settle_until, invited_until, inviters, metric, .. } = self.dests[slot];
+        // A path that fails for a moment and comes back offers nothing new. A small gain that was waiting for the hold
+        // before that goes on waiting.
+        let is_news = |best: Metric| {
+            self.forgone.get(&slot).is_none_or(|&it| best + margin(best) < it) || !could_contend(metric, best)
+        };
+        now < settle_until
+            || now + STALE < invited_until
+                && self
+                    .better_at(slot)
+                    .is_some_and(|(best, _)| inviters & bit(best.link) != 0 && is_news(best.metric))
+    }
+
+    fn is_dark(&self, slot: Slot) -> bool {
+        self.dests[slot].metric > FAILED && self.better_at(slot).is_some_and(|(_, gain)| gain > FAILED)
+    }
+
+    /// Whether the route left this link less than a hold ago, so that none of its flows may be sent back
+    /// there. A settling window lifts that ban, and so do a shift and a path in use that has failed.
+    /// A route that went round a suspect link asked for no room, so flows that `spill` may return to that one.
+    pub fn has_left(&self, now: Time, dest: NodeId, link: LinkId, spill: bool) -> bool {
+        let is_excused = |slot| spill && self.evaded.contains_key(&slot);
+        self.way(dest).is_some_and(|slot| self.dests[slot].left == Some(link) && !is_excused(slot))
+            && now - self.changed(dest) < self.law.hold + if spill { Span::ZERO } else { ONE_MOVE }
+            && self.metric(dest) < FAILED
+            && !self.is_lifted(now, dest)
+            && self.window(now, dest).max(self.link_window(now, link)) == Span::ZERO
+    }
+
+    /// Whether the best next hop is one that the route has left, and that will be open to its flows again in a moment.
+    pub fn is_about_to_return(&self, now: Time, dest: NodeId) -> bool {
+        self.better(dest).is_some_and(|(best, _)| {
+            self.has_left(now, dest, best.link, false) && !self.has_left(now, dest, best.link, true)
+        })
+    }
+
+    /// For how much longer the hold forbids another next hop. It is zero while the hold yields.
+    pub fn held_for(&self, now: Time, dest: NodeId) -> Span {
+        self.way(dest).map_or(Span::ZERO, |slot| self.held_at(now, slot))
+    }
+
+    pub(super) fn held_at(&self, now: Time, slot: Slot) -> Span {
+        self.excuse(now, slot).map_or(self.dests[slot].hold_until - now, |_| Span::ZERO)
+    }
+
+    /// Notes that the hold keeps the route from a path with this `metric`.
+    pub fn forgo(&mut self, dest: NodeId, metric: Metric) {
+        if let Some(slot) = self.way(dest) {
+            self.forgone.entry(slot).and_modify(|it| *it = metric.min(*it)).or_insert(metric);
+        }
+    }
+
+    /// Starts the route's hold, unless one is running. Returns whether it did, and so whether the route may
+    /// make an optional change.
+    pub fn begin_hold(&mut self, now: Time, dest: NodeId) -> bool {
+        let free = self.hold_left(now, dest) == Span::ZERO;
+        if free {
+            self.restart_hold(now, dest);
+        }
+        free
+    }
+
+    /// Starts a whole hold from now, even if one is running.
+    pub fn restart_hold(&mut self, now: Time, dest: NodeId) {
+        if let Some(slot) = self.slot(dest) {
+            self.hold(now, slot);
+        }
+    }
+
+    /// Ends the route's hold. A change of topology has moved the route, so its earlier change no longer
+    /// counts.
+    pub fn end_hold(&mut self, dest: NodeId) {
+        if let Some(slot) = self.slot(dest) {
+            self.dests[slot].hold_until = Time(0);
+        }
+    }
+
+    /// Starts a route's hold. A member's binds its group's route too, since a change of that may move the member's.
+    pub(super) fn hold(&mut self, now: Time, slot: Slot) {
+        let member = self.dests[slot].member;
+        let group = member.group.filter(|_| member.listings > 0).and_then(|it| self.group_slot(it));
+        for slot in group.into_iter().chain([slot]) {
+            let dest = &mut self.dests[slot];
+            if now < dest.hold_until && self.shifted.contains_key(&slot) {
+                self.firm.insert(slot, now + self.law.hold);
+            }
+            dest.hold_until = now + self.law.hold;
+            self.forgone.remove(&slot);
+        }
+    }
+
+    /// For how much longer flows that follow the vector to `dest` may leave a full tunnel in spite of their
+    /// hold.
+    pub fn spill_window(&self, now: Time, dest: NodeId) -> Span {
+        let evaded = self.way(dest).and_then(|slot| self.evaded.get(&slot));
+        self.window(now, dest).max(evaded.map_or(Span::ZERO, |&until| until - now))
+    }
+}

@@ -1,0 +1,74 @@
+//! Only a load that outlasts a bucket refutes a limit, and the traffic that is there pays little for the tests.
+
+use neap_core::LinkId;
+use neap_scenario::{MILLISECOND, Params, SECOND};
+
+use crate::rig::{MBIT, Pair, steady, tunnel};
+
+fn shaper(mbit: f64, bucket_ms: u64) -> Params {
+    Params { bucket: bucket_ms * MILLISECOND, ..tunnel(mbit) }
+}
+
+/// A pair whose tunnel has been offered 144% of its rate. What it has shed keeps asking to come back.
+fn overflowed(seed: u64, params: Params) -> Pair {
+    let (mut pair, demand) = (Pair::with_tunnels(seed, &[params]), 1.44e-6 * params.rate_bps);
+    (pair.tunnels[0].load, pair.tunnels[0].demand) = (steady(demand), Some(demand));
+    pair.run(10 * SECOND);
+    pair
+}
+
+#[test]
+fn a_shaper_keeps_its_limit_and_the_tests_of_it_drop_nothing_and_queue_little() {
+    for (seed, bucket_ms) in (0..).zip([1, 3, 16, 100, 1000]) {
+        let mut pair = overflowed(seed, shaper(20.0, bucket_ms));
+        let lost = pair.tunnels[0].lost;
+        for _ in 0..4500 {
+            let (queue_ms, room) = (pair.run(10 * MILLISECOND).1, pair.usage(0).room() * MBIT);
+            assert!(room < 21.0 && queue_ms < 25.0, "{room} Mbit/s and {queue_ms} ms with {bucket_ms} ms");
+        }
+        assert_eq!(pair.tunnels[0].lost, lost, "{bucket_ms} ms");
+    }
+}
+
+#[test]
+fn a_true_hint_outlives_trains_that_pass_on_tokens() {
+    for seed in 0..3 {
+        let mut pair = Pair::with_tunnels(seed, &[shaper(5.0, 16)]);
+        let time = pair.time();
+        pair.routers[0].set_capacity(time, LinkId(0), Some(5.0 / MBIT));
+        (pair.tunnels[0].load, pair.tunnels[0].demand) = (steady(7.2), Some(7.2));
+        assert!(pair.seconds_until(20, |pair| pair.usage(0).room() * MBIT > 5.5) >= 20.0, "seed {seed}");
+    }
+}
+
+/// No filler could load this line, but its trains have shown that it has no bucket.
+#[test]
+fn trains_find_that_a_fast_line_without_a_bucket_has_grown() {
+    let mut pair = overflowed(1, tunnel(200.0));
+    pair.set(0, |params| params.rate_bps = 400e6);
+    assert!(pair.seconds_until(40, |pair| pair.tunnels[0].load.mbit >= 287.0) < 40.0);
+}
+
+#[test]
+fn a_shaper_that_is_taken_away_is_found_gone() {
+    for (seed, bucket_ms) in (0..).zip([3, 16, 300]) {
+        let mut pair = overflowed(seed, shaper(5.0, bucket_ms));
+        pair.set(0, |params| *params = tunnel(100.0));
+        assert!(pair.seconds_until(60, |pair| pair.tunnels[0].load.mbit >= 7.19) < 60.0, "{bucket_ms} ms");
+    }
+}
+
+#[test]
+fn spells_of_random_loss_hold_back_no_thin_traffic() {
+    for (seed, loss) in (0..).zip([0.03, 0.05, 0.05, 0.1, 0.2]) {
+        let mut pair = Pair::with_tunnels(seed, &[tunnel(1000.0)]);
+        (pair.tunnels[0].load, pair.tunnels[0].packet) = (steady(2.0), 200);
+        for _ in 0..2 {
+            pair.set(0, |params| params.loss = 0.0);
+            pair.run(10 * SECOND);
+            pair.set(0, |params| params.loss = loss);
+            let is_paced = |pair: &Pair| pair.routers[0].link_view(pair.time(), LinkId(0)).pace.is_some();
+            assert!(pair.seconds_until(3, is_paced) >= 3.0, "{loss}, seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! A relay that keeps crashing is left while there is a near way round.
+
+use serde_json::json;
+
+use crate::swings::times_of;
+use crate::{flow, run, scenario, tunnel};
+
+/// When a flow goes dark. Its relay crashes five times, and another way is longer by so much.
+fn upsets(period_s: u32, longer_ms: u32) -> Vec<f64> {
+    let ways = [("a", "r", 5), ("r", "z", 5), ("a", "s", 5), ("s", "z", 5 + longer_ms)];
+    let events = (0..5).map(|turn| 20 + turn * period_s).flat_map(|at_s| {
+        [
+            json!({"at_s": at_s, "do": "kill", "node": "r"}),
+            json!({"at_s": at_s + 1, "do": "start", "node": "r"}),
+        ]
+    });
+    let tunnels = json!(ways.map(|(a, b, ms)| tunnel(a, b, ms)));
+    let scenario = scenario(40 + 4 * period_s, tunnels, json!([flow("a", "z", 1.0)]), events.collect());
+    run(&scenario);
+    times_of(&scenario, 1, ["flow 0", "dark"])
+}
+
+#[test]
+fn only_the_first_three_crashes_hit_a_flow_that_has_a_near_way_round() {
+    for period_s in [31, 120] {
+        let hit_until =
+            |longer_ms| upsets(period_s, longer_ms).last().map(|&at| (at as u32 - 20) / period_s + 1);
+        assert_eq!([hit_until(1), hit_until(20)], [Some(3), Some(5)], "every {period_s} s");
+    }
+}
