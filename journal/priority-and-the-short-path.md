@@ -53,3 +53,10 @@ The tolls had a part after all. In the simulator, with calls of 0.3 s, the loose
 more often, and ran empty before the next report. So a route that is mostly calls now leaves its own load out of the ranking, as its quota
 bounds that. The simulator is then over 80%. Real daemons gave 77% in one more run, so with calls that large the aim of 80% is still missed.
 With streams of 30 s they gave 81%, and with games, smaller calls and backups 89%.
+
+## What it costs (bug 1315, open)
+
+A tester, a Claude model, started 40 games at once at another ingress while the `low` streams' route was on hold. The games took the short path, and the streams lost
+9 to 13% for 27 s, until their hold ended. Before, the games took the detour and the streams lost 0.7% for 10 s. That is one run each.
+The promise of bounded flapping would let the streams leave, as new flows have added over a twentieth of the line. But an owner excuses only a route that has grown itself.
+The next step is to count the growth of higher priorities for the held routes below them.
