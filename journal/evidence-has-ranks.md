@@ -10,8 +10,8 @@ The table has the seconds' worth of the line that were lost in 400 s of the simu
 
 | design | one tunnel, 144% | one tunnel, 110% | two tunnels behind one shaper |
 |---|---|---|---|
-| 0.4.1 | 8; 31 s | 7; 10 s | 22; 33 s |
-| a train refutes only what a bucket cannot explain | 0; 0.4 s | 0; 0.2 s | 23; 39 s |
+| 0.4.1 | 8; 31 s | 7; 10 s | 21; 33 s |
+| a train refutes only what a bucket cannot explain | 0; 0.4 s | 0; 0.2 s | 22; 39 s |
 | and tunnels that jammed together are joined once one loses its limit | | | 3; 4 s |
 | or once it passes its share; samples from before the join are dropped | | | 0; 0.8 s |
 
