@@ -132,12 +132,14 @@ impl Routes {
         !self.awaited.is_empty()
     }
 
-    /// The prefixes of the last run, and whether each led into the device. A range stands for the prefixes inside it
-    /// only if none of those is known.
+    /// The prefixes of the last run, and whether each led into the device, by its own route or its range's. A range
+    /// stands for the prefixes inside it only if none of those is known.
     pub fn inherited(&self, ranges: &BTreeSet<IpNet>) -> BTreeMap<IpNet, bool> {
         let is_mere_cover = |prefix| ranges.contains(&prefix) && self.has_inside(prefix);
         let prefixes = self.guards().filter(|&it| !is_mere_cover(it));
-        prefixes.map(|prefix| (prefix, self.awaited.contains_key(&prefix))).collect()
+        let covers = |it: IpNet| ranges.contains(&it) && self.awaited.contains_key(&it);
+        let led_in = |prefix| self.awaited.contains_key(&prefix) || self.known_outwards(prefix).any(covers);
+        prefixes.map(|prefix| (prefix, led_in(prefix))).collect()
     }
 
     /// Adds the prefixes that an earlier run saved to those whose routes the kernel still has.

@@ -57,6 +57,22 @@ fn large_network() -> Routes {
     routes
 }
 
+/// A node takes its start for a restart only if some prefix has led into the device.
+#[test]
+fn the_last_runs_prefixes_have_led_into_the_device_if_their_range_has() {
+    let (range, outside) = (IpNet::new_assert(host(0).addr(), 26), host(200));
+    for has_route in [true, false] {
+        let mut routes = Routes::new(1, MAIN_TABLE);
+        routes.declare([range].into());
+        if has_route {
+            routes.await_node(at(0), range);
+        }
+        let claimed = [host(2), outside].into_iter().collect();
+        routes.recall(at(0), &crate::Inheritance { claimed, ..Default::default() }, &[]);
+        assert_eq!(routes.inherited(&[range].into()), [(host(2), has_route), (outside, false)].into());
+    }
+}
+
 #[test]
 fn a_block_is_taken_apart_without_a_gap_for_those_that_stay() {
     let mut routes = large_network();
