@@ -141,6 +141,19 @@ fn a_restart_loses_no_packet_to_or_from_a_neighbour_or_a_node_beyond() {
 }
 
 #[test]
+fn nor_does_it_if_a_range_has_the_only_route_for_those_nodes() {
+    let _together = together();
+    let world = World::prepared(3, &[(1, 2), (2, 3)], |world| {
+        (1..=3).for_each(|node| world.keep_state(node));
+        (1..=3).for_each(|node| world.configure(node, "ranges = ['10.9.0.0/16', 'fd00:9::/64']"));
+    });
+    world.until("node 3 is in the state", || {
+        fs::read_to_string(world.path(1, "state").join("state.json")).is_ok_and(|it| it.contains("10.9.0.3"))
+    });
+    restart_loses_nothing(world, 1, &[2, 3]);
+}
+
+#[test]
 fn a_restart_loses_no_packet_on_an_encrypted_tunnel_whose_far_end_must_call() {
     let _alone = alone();
     restart_loses_nothing(exits::network("", "30.0.3.9"), 3, &[1]);
