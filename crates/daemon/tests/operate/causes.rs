@@ -186,7 +186,14 @@ fn loss_on_a_hop_that_only_a_detour_takes() {
     world.run(1, "tc qdisc add dev to4 root tbf rate 4mbit burst 4kb latency 50ms");
     let _flood = world.iperf3(1, 4, SERVER, 5201, "-u -b 500k -P 12 -l 500 -t 90");
     world.until("flows are on the detour", || world.neap(1, "flows").contains("node2 > node3 > node4"));
-    world.until("the overload is over", || world.neap(1, "history --tunnel to4").contains("has room again"));
+    // Flows can leave before the capacity is known, and the history then has only their move and no overload.
+    world.until("the overload is over", || {
+        let (peers, told) = (world.peers(1), world.neap(1, "history --tunnel to4"));
+        let has_room =
+            peers.iter().any(|it| it.interface == "to4" && it.load_mbit < 3.8 && it.queue_ms < 5.0);
+        let has_settled = world.status(1).unwrap().uptime_s > 5.0;
+        told.contains("has room again") || has_room && has_settled && !told.contains("offered")
+    });
     let game = Game { narrow: Some((1, Some("to4"))), ..Game::start(&world, SERVER) };
     world.firewall(3, "input", "iifname to2 numgen random mod 100 < 8 drop");
     game.blames((2, Some("to3")), Some(Out), "loss from", is_loss);
