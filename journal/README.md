@@ -138,6 +138,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [A dead peer at the restart gate (bugs 700 to 703)](a-dead-peer-at-the-gate.md)
 - [Data that is read after a goodbye (bug 703)](data-behind-a-goodbye.md)
 - [AF_XDP and polling](af-xdp.md)
+- [Relaying in the kernel](relaying-in-the-kernel.md)
 - [One signed policy](signed-policy.md)
 - [A manual in five parts](manual.md)
 

@@ -25,6 +25,10 @@ pub struct State {
     pub clock_lead_us: AtomicI64,
     /// This node's id.
     pub me: AtomicU16,
+    /// When the daemon last read a packet of the host's.
+    pub host_sent: AtomicU64,
+    /// When a control packet last went to the socket for the sake of those.
+    pub(crate) witnessed: AtomicU64,
     pub links: [Link; LINKS],
     /// By destination.
     pub next_hops: [AtomicU16; 1 << 16],
@@ -81,6 +85,8 @@ pub struct Link {
     pub copied_tos: AtomicU16,
     /// Has the bit of each ECN value that the tunnel's path drops.
     pub barred_ecn: AtomicU16,
+    /// It is not zero while the firewall refuses what the daemon sends. The kernel then sends nothing either.
+    pub is_refused: AtomicU16,
     /// What the daemon has counted as received, as of `caught_up`.
     pub received_by_daemon: Counter,
     /// The daemon has dealt with all that went to its socket before this time.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Once;
+use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::Time;
 use neap_packet::path::{Path, unmapped};
@@ -45,9 +46,14 @@ impl Tunnel {
         let numbered = self.repeats().and_then(|it| it.number_beat(datagram));
         let datagram = numbered.as_deref().unwrap_or(datagram);
         for to in self.far_end.iter().chain(&self.last_far_end) {
-            let Err(error) = self.send_by(plane, datagram, tos, to) else { continue };
+            let error = self.send_by(plane, datagram, tos, to).err();
+            let is_refused = error.as_ref().is_some_and(|error| error.raw_os_error() == Some(libc::EPERM));
+            self.meter.in_kernel.get().inspect(|link| link.is_refused.store(is_refused.into(), Relaxed));
+            if error.is_none() {
+                continue;
+            }
             bump(&plane.totals.send_drops, 1);
-            if error.raw_os_error() == Some(libc::EPERM) {
+            if is_refused {
                 REFUSED.call_once(|| {
                     let (to, why) = (unmapped(to.remote), "a rule drops it, or connection tracking is full");
                     tracing::warn!("this host's firewall refuses a datagram to {to}: {why}; see send_drops");

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use foldhash::quality::FixedState;
+use neap_bpf::FINGERPRINTED;
 use neap_core::wire::{Packet, Padding};
 use neap_packet::{IpPacket, contents, legacy};
 
@@ -18,8 +19,6 @@ use neap_packet::{IpPacket, contents, legacy};
 pub(crate) const NUMBER: usize = 2;
 /// A repeat is found if it follows within about this many datagrams.
 const PLACES: usize = 512;
-/// A fingerprint covers a datagram's length, its last eight bytes, and so many of its first, which hold all headers.
-const HEAD: usize = 160;
 /// Threads can make the sender miss a twin that the receiver finds, the more so in a flood of them. So this many data
 /// packets after a twin get numbers too.
 const NUMBERED_AFTER_TWIN: u16 = 4096;
@@ -61,7 +60,7 @@ fn fingerprint(datagram: &mut [u8]) -> Option<u64> {
         || Packet::begins_with_hello(datagram)
         || Packet::is_numbered_beat(datagram);
     let last = datagram.last_chunk().copied().map(u64::from_ne_bytes);
-    let parts = (datagram.len(), last, &datagram[..datagram.len().min(HEAD)]);
+    let parts = (datagram.len(), last, &datagram[..datagram.len().min(FINGERPRINTED)]);
     is_compared.then(|| FixedState::default().hash_one(parts))
 }
 

@@ -15,12 +15,13 @@ mod program;
 
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
 use std::{io, thread};
 
 use neap_bpf::records::{Arrival, Relayed};
-use neap_core::LinkId;
+use neap_core::{LinkId, Time};
 use neap_packet::Recorder;
 use neap_plane::Plane;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
@@ -146,6 +147,11 @@ impl Relay {
         }
         recorder.flush();
         count
+    }
+
+    /// Says that the host is sending. The program then lets enough control packets through to show a stall.
+    pub fn note_host_packets(&self, now: Time) {
+        self.program().inspect(|program| program.state.host_sent.store(now.0, Relaxed));
     }
 
     /// Moves the control packets from the kernel's ring into the plane's mailbox.

@@ -4,6 +4,7 @@
 //! yet to read something from the link, control packets follow that through the socket. One in each second goes there
 //! anyway. So a tunnel is given up if the host's firewall closes it, and a forwarding thread's delay is still measured.
 
+use core::sync::atomic::AtomicU64;
 use core::sync::atomic::Ordering::Relaxed;
 
 use super::Arrived;
@@ -15,6 +16,7 @@ use crate::records::{Arrival, LONGEST_CONTROL, is_for_router, is_prompt};
 /// Most control packets fit a record of this many bytes.
 const SHORT: usize = 192;
 const BY_SOCKET_EVERY_US: u64 = 1_000_000;
+const WITNESS_EVERY_US: u64 = 25_000;
 
 pub fn take(arrived: &Arrived<'_>, first: u8) -> Option<Action> {
     let Arrived { link, datagram, .. } = arrived;
@@ -26,11 +28,22 @@ pub fn take(arrived: &Arrived<'_>, first: u8) -> Option<Action> {
     let may_overtake = is_for_router(first)
         && link.passed_up.load(Relaxed) < caught_up
         && arrived.now.saturating_sub(caught_up) < BY_SOCKET_EVERY_US;
-    if may_overtake && datagram.verify().is_some() && post(arrived, first).is_some() {
+    if may_overtake && !is_witness(arrived) && datagram.verify().is_some() && post(arrived, first).is_some() {
         return Some(Action::Drop);
     }
     stamp(arrived);
     None
+}
+
+/// The host's packets come without times, so a forwarding thread learns of its own stalls from the tunnels' datagrams.
+/// While the host sends, a few control packets go by the socket for that.
+fn is_witness(&Arrived { state, now, .. }: &Arrived<'_>) -> bool {
+    let since = |time: &AtomicU64| now.saturating_sub(time.load(Relaxed));
+    let is_due = since(&state.host_sent) < BY_SOCKET_EVERY_US && since(&state.witnessed) >= WITNESS_EVERY_US;
+    if is_due {
+        state.witnessed.store(now, Relaxed);
+    }
+    is_due
 }
 
 #[inline(never)]

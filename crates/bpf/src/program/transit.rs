@@ -12,18 +12,19 @@ use super::kernel::Action;
 use super::{Arrived, senders};
 use crate::records::Sender;
 use crate::state::{entry, hash, mix};
-use crate::{End, HELD, Link, OUTER_HEADERS, State};
+use crate::{End, FINGERPRINTED, HELD, Link, OUTER_HEADERS, State};
 
 /// The longest trail that is checked here, in bytes.
 const TRAIL: usize = 32;
 /// The most of a header that the datagrams of a run are compared by.
 const COMPARED: usize = 64;
-/// A fingerprint covers a datagram's length, its last eight bytes, and so many of its first, which hold all headers.
-const FINGERPRINTED: usize = 128;
 /// The kinds of first option that make a datagram unlike any other: a stamp, and a protected packet's number.
 const UNIQUE_OPTIONS: u32 = 1 << 1 | 1 << 8 | 1 << COPY_OPTION;
 /// The hop limit of a datagram that ends at the neighbour.
 const LAST_HOP: u8 = 64;
+/// A link from which the daemon has read nothing for this long may be closed by the firewall. Its packets then go that way
+/// too, or they would pass for signs of life. A control packet goes there in each second.
+const UNREAD_FOR_US: u64 = 2_000_000;
 /// The first byte of a piece of a data packet.
 const DATA_PIECE: u8 = 0xf4;
 
@@ -75,7 +76,8 @@ pub fn take(arrived: &Arrived<'_>) -> Option<Action> {
         link.all_flows.begin(now);
         return None;
     }
-    if read_rest(datagram, plan).and_then(|()| decide(arrived, plan)).is_none() {
+    let is_unread = now.saturating_sub(link.caught_up.load(Relaxed)) > UNREAD_FOR_US;
+    if is_unread || read_rest(datagram, plan).and_then(|()| decide(arrived, plan)).is_none() {
         must_follow(arrived, &plan.fixed, true);
         return None;
     }
@@ -184,7 +186,11 @@ fn decide(&Arrived { state, from, datagram, now, .. }: &Arrived<'_>, plan: &mut 
     let onward = fixed.with_tos(ecn::merge(fixed.tos(), datagram.tos())?).relayed(to.tag)?;
     // A DSCP in the outer header has an allowance, which the daemon keeps.
     let shown = onward.tos() & link.copied_tos.load(Relaxed) as u8;
-    if shown > ecn::MASK || datagram.stride > link.limit.load(Relaxed) as usize || link.local.get()[0] == 0 {
+    if shown > ecn::MASK
+        || datagram.stride > link.limit.load(Relaxed) as usize
+        || link.local.get()[0] == 0
+        || link.is_refused.load(Relaxed) != 0
+    {
         return None;
     }
     let first = u16::from_be_bytes([plan.trail.0[0], plan.trail.0[1]]);

@@ -145,14 +145,16 @@ fn the_kernel_stops_relaying_for_a_daemon_that_is_paused_or_dead_and_no_packet_a
 }
 
 #[test]
-fn a_tunnel_whose_data_the_firewall_drops_is_given_up_though_hellos_pass_it_by() {
+fn a_tunnel_that_the_firewall_closes_is_given_up_though_the_kernel_relays_over_it() {
     if !neap_sandbox::is_real_root() {
         return;
     }
-    let world = World::chain(3);
-    world.until_the_kernel_relays();
-    world.firewall(2, "input", "iifname to1 udp dport 6327 drop");
-    world.until("the tunnel is down", || {
-        world.attempt(1, "ping -c1 -W0.1 10.9.0.2").is_err() && world.status(2).unwrap().peers_up == 1
-    });
+    for (hook, tunnel) in [("input", "iifname to1"), ("output", "oifname to3")] {
+        let world = World::chain(3);
+        world.until_the_kernel_relays();
+        world.with_flow(&[100], |_| {
+            world.firewall(2, hook, &format!("{tunnel} udp dport 6327 drop"));
+            world.until("the tunnel is down", || world.status(2).unwrap().peers_up == 1);
+        });
+    }
 }

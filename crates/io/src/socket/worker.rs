@@ -403,6 +403,7 @@ impl<'a> Worker<'a> {
             Err(error) if error.raw_os_error() == Some(libc::EBADFD) => return Err(error),
             result => result.inspect_err(|_| bump(&plane.totals.device_errors, 1)).unwrap_or(true),
         };
+        self.shared.relay.note_host_packets(began);
         let noticed = Time(self.shared.device_clock.watched.load(Relaxed).saturating_sub(self.overslept.0));
         let came = self.shared.device_clock.times.lock().read(noticed, began, emptied);
         let is_full = !emptied || self.reader.bytes() >= BULK_BYTES;

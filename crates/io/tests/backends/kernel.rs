@@ -343,6 +343,7 @@ fn nothing_overtakes_what_its_flow_has_in_the_daemon_and_a_hello_counts_the_data
             (ordinary(table, 1, &[0; 9]), ordinary(table, 2, &[0; 9]), ordinary(table, 1, &[0; LIMIT]));
         let hello = [0x10, 0, 0, 0, 0, 2, 0];
         let link = &kernel.state.links[0];
+        link.caught_up.store(neap_sys::now().0 - 1, Relaxed);
         assert_eq!(
             [&small, &large, &small, &other].map(|packet| kernel.relays(0, packet)),
             [true, false, false, true]
@@ -368,6 +369,12 @@ fn a_repeat_is_dropped_and_nothing_is_relayed_without_a_lease() {
         let fields = Fields { tag, ttl: 64, dest: 13, slots_ahead: 1, ..Fields::default() };
         let stamped = frame(0, 0, &datagram(fields, &[], EMPTY_SLOT, &[0x14, 1, 2, 3, 4], &[0; 30]));
         assert_eq!([(); 2].map(|()| kernel.run(0, &stamped, 0).0), [REDIRECT, DROP]);
+        // These differ only in the last byte that a sender compares.
+        let mut distinct = datagram(fields, &[], EMPTY_SLOT, &[0x14, 1, 2, 3, 4], &[0; 300]);
+        assert!((0..2).all(|byte| {
+            distinct[159] = byte;
+            kernel.relays(0, &distinct)
+        }));
 
         let (packet, ago) = (ordinary(table, 1, &[0; 9]), |ms: u64| Time(neap_sys::now().0 - 1000 * ms));
         kernel.director.renew(ago(151), Span::ZERO);
