@@ -16,4 +16,6 @@ A flow moved to a path of 10 ms, the underlay made that 150 ms, and the flow sta
 
 **A wrong guess.** The first version told only the vector, and passed on real daemons. In the simulator a flow two hops from the tunnel stayed: it had taken a detour, since its relays were slower to move than it was. So owners also tell the ingresses whose detours cross the tunnel.
 
+**Another (bug 1316).** At first a fall also brought a route back to the path that it had just left. On a path that swung every 7 s, the return used up the lift, and the flow then stayed through the rises for 85% of the time, against 35% before. Leaving may be urgent, and returning never is.
+
 On real daemons the flow is now slow for 3.5 s.

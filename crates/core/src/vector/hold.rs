@@ -58,10 +58,14 @@ impl Vector {
     }
 
     /// The shift that lifts the route's hold. None lifts a hold that began after it, since that change has answered it.
+    /// Nor does a fall bring the route back to the path that it has left. If that path swings, the next rise would find
+    /// the route with no lift to spare.
     fn lifting(&self, now: Time, slot: Slot) -> Option<&News> {
-        self.shifted.get(&slot).filter(|News { shift, .. }| {
+        self.shifted.get(&slot).filter(|News { shift, link, .. }| {
+            let is_return = shift.is_shorter && self.dests[slot].left == Some(*link);
             now < shift.since + SETTLING
                 && self.dests[slot].hold_until <= shift.since + self.law.hold
+                && !is_return
                 && !self.firm.contains_key(&slot)
         })
     }

@@ -30,9 +30,9 @@ fn a_flow_on_hold_leaves_a_path_that_has_become_longer_two_hops_on() {
 }
 
 #[test]
-fn a_flow_on_hold_takes_a_path_that_has_become_shorter() {
-    let moves = moves(190, json!([(20, 3), (150, 75), (170, 3)].map(delay)));
-    assert!(matches!(moves[..], [_, 150.0..155.0, 170.0..177.0]), "{moves:?}");
+fn a_flow_waits_for_its_hold_before_it_returns_to_a_path_that_has_become_short_again() {
+    let moves = moves(230, json!([(20, 3), (150, 75), (170, 3)].map(delay)));
+    assert!(matches!(moves[..], [_, 150.0..155.0, 210.0..220.0]), "{moves:?}");
 }
 
 #[test]
