@@ -31,6 +31,8 @@ So at 1,000 packets a second, real time alone gives nearly all of the gain. High
 2. Real-time forwarders delay the control threads. Those then ask for more grace, which lengthens every outage.
 3. The other changes since 0.4.1 cost time too. These runs do not separate them from the relay.
 
+One later run of 60 daemons, on a busy machine, gives a first hint. The kernel relayed 99.6% of the transit, yet forwarding threads took 1.3% of a core each, against 0.9% for control threads. So look at the two ends' packets too. Loading the program took each daemon 57 ms.
+
 ## Attaching
 
 tcx was the plan. But Linux waits for an RCU grace period under its routing lock for each device that loses its program: 35 ms each on a busy machine, whether links are closed by 40 threads or the devices are deleted at one go. Attaching took 0.06 ms. So a gateway of 300 tunnels would take 10 s to exit, and a lab of 15,500 would hold the lock for nine minutes.
