@@ -46,3 +46,5 @@ The windows are whole seconds, and a sample takes a while on so full a machine, 
 - **Cores idle while threads wait,** eight of them during the start. They are the ones that the lab keeps for its shapers, and a prototype that shared them collapsed. The daemons' real machine has about 20 cores.
 
 So transit moves into the kernel first, then hellos stop waking the forwarder, and then a start sends its records in bulk.
+
+[The kernel's relay](relaying-in-the-kernel.md) has the same measurement after the first two.
