@@ -457,6 +457,7 @@ impl Node {
                 tunnels: tunnels.unwrap_or_else(|| old.tunnels.clone()),
                 addresses: old.addresses.clone(),
                 tcp_mtu: old.tcp_mtu,
+                keys: old.keys.clone(),
                 awaited,
             }));
         }

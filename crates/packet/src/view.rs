@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use neap_core::Table;
+use neap_sealing::Keyring;
 
 use crate::prefix_table::PrefixTable;
 
@@ -15,4 +16,6 @@ pub struct View<'a> {
     pub addresses: &'a [IpAddr],
     /// TCP that enters or leaves the overlay here is asked to send no larger packets.
     pub tcp_mtu: u16,
+    /// A node that no directory gives a key has none, and neither seals nor opens.
+    pub keys: Option<&'a Keyring>,
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use neap_config::Config;
 use neap_core::{NodeId, Rate, Table, Time};
 use neap_packet::{PrefixTable, Stamp, View};
+use neap_sealing::Keyring;
 
 use crate::awaited::Awaited;
 use crate::tunnel::Tunnels;
@@ -19,6 +20,7 @@ pub struct Snapshot {
     pub addresses: Arc<[IpAddr]>,
     pub tcp_mtu: u16,
     pub awaited: Arc<Awaited>,
+    pub keys: Option<Arc<Keyring>>,
 }
 
 impl Snapshot {
@@ -32,6 +34,7 @@ impl Snapshot {
             // An operator may have fitted `mtu` to a tunnel exactly, so TCP leaves room for a stamp and its length byte.
             tcp_mtu: config.tcp_mtu.min(config.mtu - 1 - Stamp::SIZE as u16),
             awaited: Arc::default(),
+            keys: None,
         }
     }
 
@@ -48,6 +51,7 @@ impl Snapshot {
             prefixes: &self.prefixes,
             addresses: &self.addresses,
             tcp_mtu: self.tcp_mtu,
+            keys: self.keys.as_deref(),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The system layer: the clock, and the only `unsafe` in the daemon.
+//! The system layer: the clock, and all `unsafe` in the daemon but the wiping of keys.
 
 #[allow(unsafe_code)]
 pub mod bpf;
@@ -14,8 +14,6 @@ pub mod tun;
 #[allow(unsafe_code)]
 pub mod udp;
 #[allow(unsafe_code)]
-mod wiped;
-#[allow(unsafe_code)]
 pub mod xdp;
 
 use std::io;
@@ -25,7 +23,6 @@ use neap_core::{Span, Time};
 use nix::time::ClockId;
 
 pub use self::sync::sync;
-pub use self::wiped::Wiped;
 
 /// The monotonic clock. This one runs on through a suspend, which the core must see as a pause.
 pub fn now() -> Time {

@@ -11,11 +11,11 @@ use std::sync::Arc;
 use boringtun::noise::handshake::parse_handshake_anon;
 use boringtun::noise::rate_limiter::RateLimiter;
 use boringtun::noise::{Packet, Tunn, TunnResult};
+use neap_cipher::Wiped;
 use neap_config::keys::{PrivateKey, PublicKey};
 use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
 use neap_packet::path::Path;
-use neap_sys::Wiped;
 
 use super::message::{Index, Refused};
 use super::sender::Sender;
@@ -204,7 +204,7 @@ impl HandshakeGuard {
             shares: vec![Budget::new(50, Span::millis(20)); SHARES],
             hasher: RandomState::new(),
             replies: [const { RateLimit::new(REPLIES_AT_ONCE, REPLY_EVERY) }; 2],
-            has_aes: super::aes::has_instructions(),
+            has_aes: neap_cipher::has_aes(),
             aes_offers: RateLimit::new(100, Span::millis(2)),
             visits: RateLimit::new(20, Span::millis(10)),
             tag: getrandom::u32().unwrap_or_default(),

@@ -4,9 +4,9 @@ use std::net::SocketAddrV6;
 use std::sync::Arc;
 
 use boringtun::noise::{Tunn, TunnResult};
+use neap_cipher::Wiped;
 use neap_config::keys::PublicKey;
 use neap_core::Time;
-use neap_sys::Wiped;
 use parking_lot::MutexGuard;
 
 use super::handshake::{Identity, LONGEST};

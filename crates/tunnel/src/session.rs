@@ -14,9 +14,9 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::{ArcSwap, Guard};
 use boringtun::noise::{Packet, Tunn, TunnResult};
+use neap_cipher::Wiped;
 use neap_config::keys::PublicKey;
 use neap_core::Time;
-use neap_sys::Wiped;
 use parking_lot::{ArcMutexGuard, Mutex, MutexGuard, RawMutex};
 
 use crate::aes::{AesKeys, SealingKey};

@@ -4,10 +4,10 @@
 //! mark in the second byte, which WireGuard leaves at zero. So no tunnel takes one for its own, even from the same peer.
 
 use boringtun::noise::{Tunn, TunnResult};
+use neap_cipher::Wiped;
 use neap_config::keys::PublicKey;
 use neap_core::Time;
 use neap_packet::path::Path;
-use neap_sys::Wiped;
 
 use super::handshake::{Evidence, Handshake, HandshakeGuard, LONGEST, MacFilter, Vetted};
 use super::message::{HEADER, Index, TAG, frame, unframe};

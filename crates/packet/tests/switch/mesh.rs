@@ -79,7 +79,7 @@ impl Mesh {
 
     pub fn view(&self, node: usize) -> View<'_> {
         let (table, prefixes, addresses) = &self.nodes[node - 1];
-        View { table, prefixes, addresses, tcp_mtu: 1320 }
+        View { table, prefixes, addresses, tcp_mtu: 1320, keys: None }
     }
 
     /// Has node 1 put any datagram on its first link, with the right tag, and follows it and any ICMP error.

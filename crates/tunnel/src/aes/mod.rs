@@ -5,20 +5,6 @@
 
 mod agreement;
 mod keys;
-mod window;
 
 pub(crate) use self::agreement::{AesKeys, Agreements, is_agreement};
 pub use self::keys::SealingKey;
-
-/// Without these, AES-GCM is slower than ChaCha20-Poly1305.
-pub(crate) fn has_instructions() -> bool {
-    cfg_select! {
-        target_arch = "x86_64" => {
-            std::arch::is_x86_feature_detected!("aes") && std::arch::is_x86_feature_detected!("pclmulqdq")
-        }
-        target_arch = "aarch64" => {
-            std::arch::is_aarch64_feature_detected!("aes") && std::arch::is_aarch64_feature_detected!("pmull")
-        }
-        _ => { false }
-    }
-}

@@ -1,0 +1,93 @@
+//! Lets in one node's calls and answers, but only those that are authentic and new.
+//!
+//! Forwarding threads ask it, so forgeries and replays take neither the control thread's time nor the place of a true message.
+
+use std::sync::Arc;
+
+use neap_cipher::Wiped;
+use neap_core::NodeId;
+use parking_lot::Mutex;
+
+use crate::keys::Refused;
+use crate::message::{Handshake, Kind, Macs};
+use crate::trust::{OwnKey, PublicKey, Trust};
+
+/// One of our static keys, and one of the other node's.
+pub(crate) struct Pairing {
+    pub ours: Arc<OwnKey>,
+    pub theirs: PublicKey,
+    pub macs: Wiped<Macs>,
+}
+
+impl Pairing {
+    pub fn keys(&self) -> [PublicKey; 2] {
+        [self.ours.public, self.theirs]
+    }
+}
+
+/// A message, and the keys by which it was made.
+pub(crate) type Admitted = (Arc<Pairing>, Handshake);
+
+#[derive(Default)]
+struct Mail {
+    /// The stamp and attempt of the latest call.
+    latest: Option<(u64, u8)>,
+    call: Option<Admitted>,
+    /// The stamp of our own call, until that is answered.
+    awaited: Option<u64>,
+    answer: Option<Admitted>,
+}
+
+pub(crate) struct Door {
+    /// There are several while either node's key is being rotated.
+    pub pairings: Vec<Arc<Pairing>>,
+    mail: Mutex<Mail>,
+}
+
+fn combinations(node: NodeId, trust: &impl Trust) -> impl Iterator<Item = (&Arc<OwnKey>, PublicKey)> {
+    trust.keys_of(node).into_iter().flat_map(|theirs| trust.own_keys().iter().map(move |ours| (ours, theirs)))
+}
+
+impl Door {
+    /// Takes a key exchange for each pairing. Gives nothing if either node lacks a key.
+    pub fn new(me: NodeId, node: NodeId, trust: &impl Trust) -> Option<Self> {
+        let pair = |(ours, theirs): (&Arc<OwnKey>, _)| {
+            let macs = Wiped::new(Macs::new((me, ours), (node, theirs)));
+            Arc::new(Pairing { ours: ours.clone(), theirs, macs })
+        };
+        let pairings = Vec::from_iter(combinations(node, trust).map(pair));
+        (!pairings.is_empty()).then(|| Self { pairings, mail: Mutex::default() })
+    }
+
+    /// Whether it has just the keys that are trusted.
+    pub fn fits(&self, node: NodeId, trust: &impl Trust) -> bool {
+        let trusted = combinations(node, trust).map(|(ours, theirs)| [ours.public, theirs]);
+        trusted.eq(self.pairings.iter().map(|it| it.keys()))
+    }
+
+    /// Keeps the message for the control thread. A newer call takes the place of one that is still there.
+    pub fn admit(&self, kind: Kind, bytes: &[u8]) -> Result<(), Refused> {
+        let read = |pairing: &Arc<Pairing>| Some((pairing.macs.read(kind, bytes)?, pairing.clone()));
+        let (message, pairing) = self.pairings.iter().find_map(read).ok_or(Refused::Unauthentic)?;
+        let (mut mail, rank) = (self.mail.lock(), Some((message.stamp, message.attempt)));
+        match kind {
+            Kind::Call if rank > mail.latest => (mail.latest, mail.call) = (rank, Some((pairing, message))),
+            Kind::Answer if mail.awaited == Some(message.stamp) => {
+                (mail.awaited, mail.answer) = (None, Some((pairing, message)));
+            }
+            _ => return Err(Refused::Replayed),
+        }
+        Ok(())
+    }
+
+    pub fn await_answer(&self, stamp: u64) {
+        let mut mail = self.mail.lock();
+        (mail.awaited, mail.answer) = (Some(stamp), None);
+    }
+
+    /// An answer comes first, as packets wait for it.
+    pub fn take(&self) -> Option<Admitted> {
+        let mut mail = self.mail.lock();
+        mail.answer.take().or_else(|| mail.call.take())
+    }
+}

@@ -1,0 +1,239 @@
+//! The handshakes with one node: when to call it, and what to make of its calls and answers.
+//!
+//! Nothing that is not authentic ends a session or makes a packet wait. The most that it can do is to start a handshake,
+//! beside which the key in use goes on serving.
+
+use std::sync::Arc;
+
+use neap_core::{NodeId, Span, Time};
+
+use crate::desk::{Flags, News};
+use crate::door::{Door, Pairing};
+use crate::keyring::Entry;
+use crate::keys::SessionId;
+use crate::message::{Handshake, Kind, Terms, confirmation};
+use crate::noise::{Noise, Outcome, Task};
+use crate::session::{Session, Sessions};
+use crate::trust::Trust;
+
+/// A node is called for this long after the last reason to. No packet waits longer.
+const WANTED_FOR: Span = Span::secs(5);
+/// A call is repeated as it is, and is given up after this long. That leaves time for an answer from a host that is overloaded.
+const CALL_LIFE: Span = Span::secs(10);
+/// A call is first repeated after a round trip and this much. The waits then double, up to the longest.
+const SLACK: Span = Span::millis(100);
+const LONGEST_WAIT: Span = Span::secs(1);
+/// A hint starts no handshake for this long after the last one. So a relay that forges packets in the names of a thousand
+/// nodes takes a twentieth of a core.
+const HINT_REST: Span = Span::secs(4);
+
+struct Call {
+    messages: Vec<(Noise, Handshake)>,
+    next_attempt: Time,
+    attempts: u8,
+}
+
+/// A handshake message that is to be sent. Later attempts should also take other paths, as a relay may be dropping it.
+pub struct Outgoing {
+    pub dest: NodeId,
+    pub attempt: u8,
+    pub bytes: Vec<u8>,
+}
+
+/// What the exchange lends to each of its peers.
+pub(crate) struct Shared {
+    pub run: u32,
+    pub has_aes: bool,
+    pub life: Span,
+    /// The stamp of this node's next call is at least this.
+    pub next_stamp: u64,
+    pub outgoing: Vec<Outgoing>,
+    pub handshakes: u64,
+}
+
+pub(crate) struct Peer {
+    node: NodeId,
+    pub door: Option<Arc<Door>>,
+    pub sessions: Sessions,
+    last_id: SessionId,
+    /// A session that is newer than the first time is wanted until the second.
+    wanted: Option<(Time, Time)>,
+    call: Option<Call>,
+    /// When our latest call was begun, and how often its confirmation has been sent or asked for.
+    called: Time,
+    confirmations: u8,
+    /// Our latest answer, for the repeats of its call.
+    answer: Option<(Arc<Pairing>, Handshake)>,
+    /// A piece of work is out. There is only ever one, so a node cannot take more than its turn.
+    pub is_at_work: bool,
+}
+
+impl Peer {
+    /// `random` keeps the names of its sessions apart from those of an earlier run.
+    pub fn new(node: NodeId, random: u16) -> Self {
+        Self {
+            node,
+            door: None,
+            sessions: Sessions::default(),
+            last_id: random,
+            wanted: None,
+            call: None,
+            called: Time(0),
+            confirmations: 0,
+            answer: None,
+            is_at_work: false,
+        }
+    }
+
+    /// Asks for a session that is newer than the current one.
+    pub fn want(&mut self, now: Time) {
+        self.wanted = Some((self.sessions.current(now).map_or(Time(0), |it| it.born), now + WANTED_FOR));
+    }
+
+    /// Follows a change of the keys that are trusted.
+    pub fn follow(&mut self, now: Time, trust: &impl Trust) {
+        if self.door.take_if(|it| !it.fits(self.node, trust)).is_some() {
+            (self.call, self.answer) = (None, None);
+        }
+        // The other end may not know yet that it will lose the session.
+        if self.sessions.follow(now, self.node, trust) {
+            self.want(now);
+        }
+    }
+
+    pub fn take_news(&mut self, now: Time, flags: Flags, shared: &mut Shared) {
+        self.sessions.expire(now);
+        self.sessions.confirm();
+        let is_fresh = |it: &Session| now < it.ageing_from && it.sealing(now).is_some_and(|it| !it.is_worn());
+        if flags.has(News::Demand) && !self.sessions.current(now).is_some_and(is_fresh) {
+            self.want(now);
+        }
+        if flags.has(News::Hint) {
+            match self.sessions.newest().filter(|it| it.born > Time(0) && now - it.born < HINT_REST) {
+                None => self.want(now),
+                Some(newest) if !newest.has_opened() => self.confirm(now, shared),
+                Some(_) => {}
+            }
+        }
+        let born = self.sessions.current(now).map(|it| it.born);
+        self.wanted.take_if(|(since, until)| born > Some(*since) || now >= *until);
+    }
+
+    /// Shows the callee that this end has the newest session, in case no packet does.
+    fn confirm(&mut self, now: Time, shared: &mut Shared) {
+        if let Some(key) = self.sessions.newest().and_then(|it| it.sealing(now)) {
+            let bytes = confirmation(&key.seal(&[], &mut []));
+            shared.outgoing.push(Outgoing { dest: self.node, attempt: self.confirmations, bytes });
+            self.confirmations = self.confirmations.wrapping_add(1);
+        }
+    }
+
+    fn send(&self, pairing: &Pairing, message: &Handshake, shared: &mut Shared) {
+        let bytes = pairing.macs.write(message);
+        shared.outgoing.push(Outgoing { dest: self.node, attempt: message.attempt, bytes });
+    }
+
+    fn terms(&mut self, shared: &Shared) -> Terms {
+        self.last_id = self.sessions.free_id(self.last_id);
+        Terms { session: self.last_id, run: shared.run, has_aes: shared.has_aes }
+    }
+
+    /// Sends what is due, and gives the next key exchange. `round_trip` is how long an answer should take.
+    pub fn poll(&mut self, now: Time, round_trip: Span, shared: &mut Shared) -> Option<Task> {
+        let door = self.door.clone().filter(|_| !self.is_at_work)?;
+        while let Some((pairing, message)) = door.take() {
+            if let Some(task) = self.receive(pairing, message, shared) {
+                return Some(task);
+            }
+        }
+        self.call.take_if(|_| now >= self.called + CALL_LIFE);
+        self.wanted?;
+        let Some(mut call) = self.call.take() else {
+            if now < self.next_call(round_trip) {
+                return None;
+            }
+            let (stamp, terms) = (shared.next_stamp, self.terms(shared));
+            (self.called, shared.next_stamp) = (now, stamp + 1);
+            door.await_answer(stamp);
+            return Some(Task::Call { stamp, pairings: door.pairings.clone(), terms });
+        };
+        if now >= call.next_attempt {
+            for (noise, message) in &mut call.messages {
+                message.attempt = call.attempts;
+                self.send(&noise.pairing, message, shared);
+            }
+            call.next_attempt = now + ((round_trip + SLACK) * (1 << call.attempts.min(4))).min(LONGEST_WAIT);
+            call.attempts += 1;
+        }
+        self.call = Some(call);
+        None
+    }
+
+    /// A handshake that has just been made or answered gets the time to complete, so two ends seldom call each other at once.
+    fn next_call(&self, round_trip: Span) -> Time {
+        let last = self.sessions.newest().map_or(self.called, |it| it.born.max(self.called));
+        if last == Time(0) { last } else { last + (round_trip + SLACK).min(LONGEST_WAIT) }
+    }
+
+    fn receive(&mut self, pairing: Arc<Pairing>, message: Handshake, shared: &mut Shared) -> Option<Task> {
+        if message.kind == Kind::Answer {
+            let mut messages = self.call.take()?.messages.into_iter();
+            let (noise, _) = messages.find(|(noise, _)| Arc::ptr_eq(&noise.pairing, &pairing))?;
+            return Some(Task::Finish { noise, answer: message });
+        }
+        match &self.answer {
+            Some((pairing, answer)) if answer.stamp == message.stamp => {
+                self.send(pairing, &Handshake { attempt: message.attempt, ..answer.clone() }, shared);
+                None
+            }
+            _ => Some(Task::Answer { pairing, call: message, terms: self.terms(shared) }),
+        }
+    }
+
+    pub fn finish(&mut self, now: Time, outcome: Option<Outcome>, shared: &mut Shared) {
+        self.is_at_work = false;
+        // The keys that are trusted may have changed meanwhile.
+        let is_trusted =
+            |pairing| self.door.iter().flat_map(|it| &it.pairings).any(|it| Arc::ptr_eq(it, pairing));
+        match outcome {
+            Some(Outcome::Called(messages)) if messages.iter().all(|(it, _)| is_trusted(&it.pairing)) => {
+                self.call = Some(Call { messages, next_attempt: now, attempts: 0 });
+            }
+            Some(Outcome::Answered(agreed, answer)) if is_trusted(&agreed.pairing) => {
+                self.send(&agreed.pairing, &answer, shared);
+                self.answer = Some((agreed.pairing.clone(), answer));
+                self.sessions.add(Session::new(*agreed, false, now, shared.life));
+                shared.handshakes += 1;
+            }
+            Some(Outcome::Finished(agreed, attempt)) if is_trusted(&agreed.pairing) => {
+                let bytes = confirmation(&agreed.sealing.seal(&[], &mut []));
+                shared.outgoing.push(Outgoing { dest: self.node, attempt, bytes });
+                self.confirmations = attempt.wrapping_add(1);
+                self.sessions.add(Session::new(*agreed, true, self.called, shared.life));
+                shared.handshakes += 1;
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether it needs a door, for a call of ours.
+    pub fn is_wanted(&self) -> bool {
+        self.wanted.is_some()
+    }
+
+    /// When it is next to be polled, unless there is news before.
+    pub fn deadline(&self, now: Time, round_trip: Span) -> Time {
+        let next = match (&self.call, self.wanted) {
+            _ if self.is_at_work || self.door.is_none() => Time::NEVER,
+            (Some(call), Some(_)) => call.next_attempt,
+            (Some(_), None) => self.called + CALL_LIFE,
+            (None, Some(_)) => self.next_call(round_trip),
+            (None, None) => Time::NEVER,
+        };
+        next.min(self.sessions.deadline(now))
+    }
+
+    pub fn entry(&self, now: Time) -> Entry {
+        Entry { door: self.door.clone(), ..self.sessions.entry(now) }
+    }
+}

@@ -1,0 +1,202 @@
+//! The sessions with one node: which of them seals, when each ends, and what is left of them after a restart.
+
+use std::sync::Arc;
+
+use neap_cipher::{Awaited, Cipher, ReplayWindow};
+use neap_core::{NodeId, Span, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::keyring::Entry;
+use crate::keys::{OpeningKey, SealingKey, Secret, SessionId};
+use crate::noise::Agreed;
+use crate::trust::{PublicKey, Trust};
+
+/// No key seals for longer, as in WireGuard. It does not follow `rekey_seconds`, which may differ between the ends.
+const SEALS_FOR: Span = Span::secs(180);
+/// A key opens for so much longer. The other end counts from up to 10 s later, and its last packets may wait for a restart.
+const OPENS_AFTER: Span = Span::secs(20);
+/// A session whose static key has been withdrawn, but not revoked, seals for this long, so that the next key can take over.
+const GRACE: Span = Span::secs(5);
+/// At the shortest `rekey_seconds`, these still cover a packet that has waited for a restart.
+const MOST_SESSIONS: usize = 12;
+/// Calls that come to nothing push out only each other.
+const MOST_UNCONFIRMED: usize = 2;
+
+pub(crate) struct Session {
+    /// Our static key, and theirs.
+    keys: [PublicKey; 2],
+    opening: Arc<OpeningKey>,
+    /// One that was handed over has none.
+    sealing: Option<Arc<SealingKey>>,
+    /// The other end is known to have the session.
+    is_confirmed: bool,
+    /// The other end's run.
+    pub run: u32,
+    /// When its handshake began here.
+    pub born: Time,
+    pub ageing_from: Time,
+    seals_until: Time,
+    opens_until: Time,
+}
+
+impl Session {
+    /// `life` is the time within which keys that are in use are to be replaced. The caller begins that after a half to five
+    /// eighths of it, so sessions that began together drift apart. The callee takes over after three quarters.
+    pub fn new(agreed: Agreed, is_caller: bool, born: Time, life: Span) -> Self {
+        let Agreed { pairing, sealing, opening, run } = agreed;
+        let part = if is_caller { 512 + u64::from(opening.session ^ sealing.session) % 128 } else { 768 };
+        Self {
+            keys: pairing.keys(),
+            opening: opening.into(),
+            sealing: Some(sealing.into()),
+            is_confirmed: is_caller,
+            run,
+            born,
+            ageing_from: born + life * part / 1024,
+            seals_until: born + SEALS_FOR,
+            opens_until: born + SEALS_FOR + OPENS_AFTER,
+        }
+    }
+
+    /// Its key, if that may be used.
+    pub fn sealing(&self, now: Time) -> Option<&Arc<SealingKey>> {
+        self.sealing.as_ref().filter(|_| self.is_confirmed && now < self.seals_until)
+    }
+
+    pub fn has_opened(&self) -> bool {
+        self.opening.has_opened()
+    }
+}
+
+/// The newest is first.
+#[derive(Default)]
+pub(crate) struct Sessions(Vec<Session>);
+
+impl Sessions {
+    /// A handshake that a relay has held up does not come ahead of a later one, which may be with the node's next run.
+    pub fn add(&mut self, session: Session) {
+        self.0.insert(self.0.partition_point(|it| it.born > session.born), session);
+        self.confirm();
+        let mut unconfirmed = 0;
+        self.0.retain(|it| {
+            unconfirmed += usize::from(!it.is_confirmed);
+            it.is_confirmed || unconfirmed <= MOST_UNCONFIRMED
+        });
+        self.0.truncate(MOST_SESSIONS);
+    }
+
+    pub fn confirm(&mut self) {
+        self.0.iter_mut().for_each(|it| it.is_confirmed |= it.has_opened());
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.0.retain(|it| now < it.opens_until);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The one that seals.
+    pub fn current(&self, now: Time) -> Option<&Session> {
+        self.0.iter().find(|it| it.sealing(now).is_some())
+    }
+
+    pub fn newest(&self) -> Option<&Session> {
+        self.0.first()
+    }
+
+    /// The first name after `last` that no session has.
+    pub fn free_id(&self, last: SessionId) -> SessionId {
+        let mut ids = (1..).map(|step| last.wrapping_add(step));
+        ids.find(|&id| self.0.iter().all(|it| it.opening.session != id)).expect("there are few sessions")
+    }
+
+    /// Ends those whose keys are no longer trusted, at once or after a grace. Says whether the current one is in its grace.
+    pub fn follow(&mut self, now: Time, node: NodeId, trust: &impl Trust) -> bool {
+        self.0.retain(|it| !trust.is_revoked(node, &it.keys[1]));
+        let listed = if self.is_empty() { Vec::new() } else { trust.keys_of(node) };
+        let is_withdrawn = |Session { keys: [ours, theirs], .. }: &Session| {
+            !listed.contains(theirs) || trust.own_keys().iter().all(|it| it.public != *ours)
+        };
+        for session in self.0.iter_mut().filter(|it| is_withdrawn(it)) {
+            session.ageing_from = session.ageing_from.min(now);
+            session.seals_until = session.seals_until.min(now + GRACE);
+            session.opens_until = session.opens_until.min(now + GRACE * 2);
+        }
+        self.current(now).is_some_and(is_withdrawn)
+    }
+
+    /// When the [entry](Self::entry) next changes by itself.
+    pub fn deadline(&self, now: Time) -> Time {
+        let current = self.current(now).into_iter().flat_map(|it| [it.ageing_from, it.seals_until]);
+        let times = current.chain(self.0.iter().map(|it| it.opens_until));
+        times.filter(|&it| it > now).min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn entry(&self, now: Time) -> Entry {
+        let current = self.current(now);
+        Entry {
+            door: None,
+            current: current.and_then(|it| it.sealing.clone()),
+            is_ageing: current.is_some_and(|it| now >= it.ageing_from),
+            sealing: self.0.iter().filter_map(|it| it.sealing.clone()).collect(),
+            opening: self.0.iter().map(|it| it.opening.clone()).collect(),
+        }
+    }
+
+    /// These sessions open nothing here from now on.
+    pub fn bequeath(&self, node: NodeId) -> impl Iterator<Item = Inbound> {
+        self.0.iter().map(move |Session { keys, opening, opens_until, .. }| {
+            let Awaited { gaps, next } = opening.window.close();
+            Inbound {
+                node: node.0,
+                keys: *keys,
+                session: opening.session,
+                is_aes: opening.cipher == Cipher::Aes,
+                secret: opening.secret.clone(),
+                gaps: gaps.into_iter().map(|it| [it.start, it.end]).collect(),
+                next,
+                until_us: opens_until.0,
+            }
+        })
+    }
+
+    /// Takes them in the order in which they were [bequeathed](Self::bequeath).
+    pub fn inherit(&mut self, Inbound { keys, session, is_aes, secret, gaps, next, until_us, .. }: Inbound) {
+        let gaps = gaps.into_iter().map(|[start, end]| start..end).collect();
+        let window = ReplayWindow::resume(&Awaited { gaps, next });
+        let cipher = if is_aes { Cipher::Aes } else { Cipher::ChaCha };
+        self.0.push(Session {
+            keys,
+            opening: OpeningKey::new(session, cipher, secret, window).into(),
+            sealing: None,
+            is_confirmed: true,
+            run: 0,
+            born: Time(0),
+            ageing_from: Time(0),
+            seals_until: Time(0),
+            opens_until: Time(until_us),
+        });
+    }
+}
+
+/// What a daemon that stops leaves for the next, so that the packets which wait for that one can be opened.
+/// It has secrets. It must reach no disk, and no more than one daemon, as each would accept the same packets.
+#[derive(Serialize, Deserialize)]
+pub struct Bequest {
+    pub(crate) run: u32,
+    pub(crate) sessions: Vec<Inbound>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Inbound {
+    pub node: u16,
+    keys: [PublicKey; 2],
+    session: SessionId,
+    is_aes: bool,
+    secret: Secret,
+    gaps: Vec<[u64; 2]>,
+    next: u64,
+    until_us: u64,
+}

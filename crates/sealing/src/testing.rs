@@ -1,0 +1,64 @@
+//! Keyrings for tests and benchmarks that have no whole nodes. Their keys are no secret.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use neap_core::{NodeId, Span, Time};
+use x25519_dalek::StaticSecret;
+
+use crate::exchange::Exchange;
+use crate::keyring::{Keyring, Need, Needs};
+use crate::trust::{OwnKey, PublicKey, Trust};
+
+/// A node's key, which follows from its id.
+pub fn key(node: NodeId) -> Arc<OwnKey> {
+    let secret = StaticSecret::from(std::array::from_fn(|at| node.0.to_be_bytes()[at % 2]));
+    Arc::new(OwnKey { public: x25519_dalek::PublicKey::from(&secret).to_bytes(), secret })
+}
+
+struct ById([Arc<OwnKey>; 1]);
+
+impl Trust for ById {
+    fn own_keys(&self) -> &[Arc<OwnKey>] {
+        &self.0
+    }
+
+    fn keys_of(&self, node: NodeId) -> Vec<PublicKey> {
+        vec![key(node).public]
+    }
+
+    fn is_revoked(&self, _: NodeId, _: &PublicKey) -> bool {
+        false
+    }
+}
+
+/// The keyrings of nodes that require sealing, and that each have a session with all the others.
+pub fn keyrings(nodes: &[NodeId]) -> Vec<Arc<Keyring>> {
+    let (now, listed) = (Time(1), BTreeSet::from_iter(nodes.iter().copied()));
+    let start = |&node: &NodeId| {
+        let (mut exchange, trust) = (Exchange::new(node, node.0.into(), || {}), ById([key(node)]));
+        exchange.follow(now, &trust, &listed, Span::secs(120));
+        exchange.set_needs(Needs { own: Need::Required, ..Needs::default() });
+        let keyring = exchange.take_keyring().expect("the first is new");
+        nodes.iter().filter(|&&it| it > node).for_each(|&it| _ = keyring.sender(it));
+        (exchange, trust, keyring)
+    };
+    let mut all = Vec::from_iter(nodes.iter().map(start));
+    let mut is_busy = true;
+    while std::mem::take(&mut is_busy) {
+        for (place, &from) in nodes.iter().enumerate() {
+            let (exchange, trust, keyring) = &mut all[place];
+            for work in exchange.advance((now, 0), trust, |_| Span::ZERO) {
+                exchange.finish(now, work.run());
+            }
+            is_busy |= exchange.deadline() <= now;
+            *keyring = exchange.take_keyring().unwrap_or(keyring.clone());
+            for message in exchange.take_outgoing() {
+                let to = nodes.iter().position(|&it| it == message.dest).expect("only these are listed");
+                all[to].2.post(from, &message.bytes);
+                is_busy = true;
+            }
+        }
+    }
+    all.into_iter().map(|(_, _, keyring)| keyring).collect()
+}
