@@ -1,10 +1,13 @@
 //! The first bytes of the header, which have the same places in every packet and say where all the rest lies.
 
-use crate::WORD;
+use crate::{MOST_AHEAD, WORD};
 
 /// The first byte is this, plus the number of words between the trail and the options.
 const DATA: u8 = 0x80;
+/// It has this flag too if the payload is sealed from end to end. Version 0.4.1 drops such a datagram as malformed.
+const SEALED: u8 = 0x40;
 const WORDS_AHEAD: u8 = 0x3f;
+const MOST_WORDS: u8 = MOST_AHEAD as u8 + 1;
 
 /// The second byte has these flags above the path label. Version 0.4.1 never sets both bits of `LAYOUT`.
 const HAS_OPTIONS: u8 = 0x80;
@@ -15,6 +18,18 @@ const LABEL: u8 = 0x1f;
 const HAS_TENANT: u8 = 0x20;
 /// A TTL of this much or more is written as this.
 pub const LARGE_TTL: u8 = 0x1f;
+
+/// Whether a datagram with this first byte is one data packet, in any version's layout. Pieces and bundles have higher ones.
+#[inline]
+pub const fn is_data(first: u8) -> bool {
+    first >= DATA && first <= DATA | SEALED | MOST_WORDS
+}
+
+/// Whether a datagram with this first byte is one data packet, and only its two ends can read its payload.
+#[inline]
+pub const fn is_sealed(first: u8) -> bool {
+    is_data(first) && first & SEALED != 0
+}
 
 /// Where the options start in a datagram with this first byte and this count of nodes visited. The layout of version
 /// 0.4.1 has them in the same place, which is also where test rigs look.
@@ -85,10 +100,11 @@ pub struct Fields {
     pub flow: FlowLabel,
     /// The number of nodes visited, the sender included.
     pub visited: u8,
-    /// At most [`MOST_AHEAD`](crate::MOST_AHEAD).
+    /// At most [`MOST_AHEAD`].
     pub slots_ahead: u8,
     pub has_tenant: bool,
     pub has_options: bool,
+    pub is_sealed: bool,
 }
 
 /// The fixed part of a header. All offsets count from the start of the datagram.
@@ -108,21 +124,28 @@ impl Fixed {
         let sixth = fields.priority << 6 | if fields.has_tenant { HAS_TENANT } else { 0 } | ttl;
         let flow = (fields.flow.protocol as u16) << 12 | (fields.flow.hash % FlowLabel::HASHES);
         let [f0, f1] = ((fields.rule as u16) << 14 | flow).to_be_bytes();
-        Self([DATA | words, second, t0, t1, fields.tos, sixth, d0, d1, fields.visited, f0, f1])
+        let first = DATA | if fields.is_sealed { SEALED } else { 0 } | words;
+        Self([first, second, t0, t1, fields.tos, sixth, d0, d1, fields.visited, f0, f1])
     }
 
     /// Refuses what is no data packet of this layout, and counts that contradict each other.
     #[inline]
     pub const fn read(bytes: [u8; Self::SIZE]) -> Option<Self> {
         let fixed = Self(bytes);
-        let is_ours = bytes[0] & !WORDS_AHEAD == DATA && bytes[1] & LAYOUT == LAYOUT;
-        let adds_up = fixed.visited() > 0 && bytes[0] & WORDS_AHEAD >= fixed.has_tenant() as u8;
+        let is_ours = bytes[0] >= DATA && bytes[1] & LAYOUT == LAYOUT;
+        let words = bytes[0] & WORDS_AHEAD;
+        let adds_up = fixed.visited() > 0 && words >= fixed.has_tenant() as u8 && words <= MOST_WORDS;
         if is_ours && adds_up { Some(fixed) } else { None }
     }
 
     #[inline]
     pub const fn bytes(self) -> [u8; Self::SIZE] {
         self.0
+    }
+
+    #[inline]
+    pub const fn is_sealed(self) -> bool {
+        self.0[0] & SEALED != 0
     }
 
     #[inline]
@@ -220,6 +243,21 @@ impl Fixed {
         self
     }
 
+    /// The fixed part that the packet has once its egress has opened the seal.
+    #[inline]
+    #[must_use]
+    pub const fn opened(mut self) -> Self {
+        self.0[0] &= !SEALED;
+        self
+    }
+
+    /// What the seal binds of the fixed part: all that no relay may change, with zeros for the rest.
+    #[inline]
+    pub const fn bound(self) -> [u8; Self::SIZE] {
+        let [_, second, _, _, tos, sixth, d0, d1, _, f0, f1] = self.0;
+        [0, second, 0, 0, tos & !crate::ecn::MASK, sixth, d0, d1, 0, f0, f1]
+    }
+
     /// The fixed part with which a relay sends the packet on, to a neighbour that expects this tag. The relay also writes
     /// the sender's id at the old [`Self::slot_offset`]. There is none if the packet has expired or has no slot ahead.
     #[inline]
@@ -251,6 +289,7 @@ mod tests {
         slots_ahead: 4,
         has_tenant: true,
         has_options: true,
+        is_sealed: false,
     };
     const BYTES: [u8; Fixed::SIZE] = [0x85, 0xe3, 0xbe, 0xef, 0xb9, 0x63, 1, 2, 1, 0x6a, 0xbc];
 
@@ -271,14 +310,25 @@ mod tests {
             slots_ahead: fixed.slots_ahead(),
             has_tenant: fixed.has_tenant(),
             has_options: fixed.has_options(),
+            is_sealed: fixed.is_sealed(),
         };
         assert_eq!(read, FIELDS);
         assert_eq!((fixed.slot_offset(), fixed.options_offset()), (11, 21));
     }
 
     #[test]
+    fn a_sealed_packet_differs_by_one_flag_which_relays_keep_and_is_never_like_a_piece() {
+        let sealed = Fixed::new(Fields { is_sealed: true, ..FIELDS });
+        assert_eq!((sealed.bytes()[0], sealed.opened().bytes()), (0xc5, BYTES));
+        let relayed = sealed.relayed(7).unwrap().with_tos(0xbb);
+        assert_eq!((relayed.is_sealed(), relayed.bound()), (true, sealed.bound()));
+        let longest = Fixed::new(Fields { is_sealed: true, slots_ahead: MOST_AHEAD as u8, ..FIELDS });
+        assert_eq!((longest.bytes()[0], Fixed::read(longest.bytes())), (0xf3, Some(longest)));
+    }
+
+    #[test]
     fn other_layouts_and_contradicting_counts_are_refused() {
-        for (offset, byte) in [(0, 0x45), (0, 0xc5), (0, 0x80), (1, 0xa3), (1, 0xc3), (8, 0)] {
+        for (offset, byte) in [(0, 0x45), (0, 0xb4), (0, 0xf4), (0, 0x80), (1, 0xa3), (1, 0xc3), (8, 0)] {
             let mut bytes = BYTES;
             bytes[offset] = byte;
             assert_eq!(Fixed::read(bytes), None, "{byte:#x} at {offset}");
@@ -296,6 +346,6 @@ mod tests {
                 .count()
         };
         assert_eq!([0, 1, 2, 3, 64].map(|ttl| relays(Fields { ttl, ..FIELDS })), [0, 0, 1, 2, 4]);
-        assert_eq!([30, 31, 255].map(|ttl| relays(Fields { ttl, slots_ahead: 62, ..FIELDS })), [29, 30, 30]);
+        assert_eq!([30, 31, 255].map(|ttl| relays(Fields { ttl, slots_ahead: 50, ..FIELDS })), [29, 30, 30]);
     }
 }

@@ -12,14 +12,16 @@ pub mod ecn;
 mod fixed;
 pub mod step;
 
-pub use fixed::{Fields, Fixed, FlowLabel, FlowProtocol, LARGE_TTL, Rule, options_offset};
+pub use fixed::{
+    Fields, Fixed, FlowLabel, FlowProtocol, LARGE_TTL, Rule, is_data, is_sealed, options_offset,
+};
 
 /// The size of a slot, and of a tenant's number.
 pub const WORD: usize = 2;
 /// A slot that names no link. Its relay takes its own next hop.
 pub const EMPTY_SLOT: u16 = 0xffff;
-/// The most slots that can lie ahead of a packet.
-pub const MOST_AHEAD: usize = 62;
+/// The most slots that can lie ahead of a packet. With more, a sealed packet could begin as a piece does.
+pub const MOST_AHEAD: usize = 50;
 /// The path label of a packet that only tests a path.
 pub const TEST_LABEL: u8 = 31;
 /// The kind of option that comes first in the copy of a protected packet. It is the upper half of that option's first byte.

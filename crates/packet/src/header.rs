@@ -34,6 +34,8 @@ pub struct Header<'a> {
     /// The number of the packet's tenant.
     pub tenant: Option<NonZeroU16>,
     pub options: Options<'a>,
+    /// Only the two ends can read the payload.
+    pub is_sealed: bool,
 }
 
 impl Header<'_> {
@@ -50,6 +52,7 @@ impl Header<'_> {
             flow: FlowLabel::default(),
             tenant: None,
             options: Options::NONE,
+            is_sealed: false,
         }
     }
 
@@ -86,6 +89,7 @@ impl Header<'_> {
             slots_ahead: slots.len() as u8,
             has_tenant: self.tenant.is_some(),
             has_options: !self.options.is_empty(),
+            is_sealed: self.is_sealed,
         });
         out.extend_from_slice(&fixed.bytes());
         trail.encode(out);
@@ -223,6 +227,7 @@ impl<'a> DataPacket<'a> {
             flow: fixed.flow(),
             tenant: tenant.first().and_then(|&number| NonZeroU16::new(u16::from_be_bytes(number))),
             options,
+            is_sealed: fixed.is_sealed(),
         };
         Ok(Self { header, listed, slots: Slots::Carried(slots), inner })
     }
@@ -254,11 +259,10 @@ impl<'a> DataPacket<'a> {
 /// A data packet's options and what follows them. Unlike [`DataPacket::parse`], this reads any version's layout.
 #[inline]
 pub fn contents(datagram: &mut [u8]) -> Result<(Options<'_>, &mut [u8]), Malformed> {
-    let &[first @ 0x80..0xc0, second, .., visited] =
-        datagram.first_chunk::<9>().ok_or(Malformed::Truncated)?
-    else {
+    let &[first, second, .., visited] = datagram.first_chunk::<9>().ok_or(Malformed::Truncated)?;
+    if !neap_header::is_data(first) {
         return Err(Malformed::Version);
-    };
+    }
     let rest = datagram.get_mut(neap_header::options_offset(first, visited)..).ok_or(Malformed::Truncated)?;
     Options::split_off(second & 0x80 != 0, rest)
 }

@@ -72,7 +72,7 @@ fn bad_headers_are_refused_by_reason() {
     for (fixed, rest, why) in [
         (fixed(0x80, 0x60, 2), &[0][..], Malformed::Truncated),
         (fixed(0x81, 0x60, 1), &[0], Malformed::Truncated),
-        (fixed(0xc0, 0x60, 1), &[], Malformed::Version),
+        (fixed(0xf6, 0x60, 1), &[], Malformed::Version),
         (fixed(0x80, 0x40, 1), &[], Malformed::Version),
         (fixed(0x80, 0x60, 0), &[0x45], Malformed::Version),
         (fixed(0x80, 0xe0, 1), &[3, 0x21, 0], Malformed::Truncated),

@@ -24,7 +24,7 @@ impl Switch {
     ) -> Fate {
         let (header, ingress, relays) = (packet.header, packet.ingress(sender), packet.relays());
         let Ok(mut inner) = IpPacket::parse(packet.inner) else { return Fate::Malformed };
-        if header.options.has_unknown_critical() {
+        if header.is_sealed || header.options.has_unknown_critical() {
             return Fate::Malformed;
         }
         if header.path == PathLabel::UNKNOWN && Carried::is_in(&inner) {

@@ -77,6 +77,7 @@ impl Switch {
             flow: self.recorder.label_flow(&dissection),
             tenant: tenancy.number,
             options,
+            is_sealed: false,
         };
         let packet = hop.start(view.table, header, tenancy, inner.bytes());
         let size = self.send(now, hop.link, &packet, output);

@@ -30,11 +30,13 @@ pub fn is_old(datagram: &[u8]) -> bool {
 }
 
 /// Gives in the old layout a datagram that `sender` sends in the epoch of this `tag`. One that was made in another epoch
-/// stays stale. There is none for a packet with a rule about paths, which the neighbour would not keep.
+/// stays stale. There is none for a sealed packet, nor for one with a rule about paths, which the neighbour would not keep.
 #[cold]
 pub fn to_old(datagram: &mut [u8], sender: NodeId, tag: EpochTag) -> Option<Vec<u8>> {
     let mut out = Vec::with_capacity(datagram.len());
-    let packet = DataPacket::parse(datagram).ok().filter(|it| it.header.rule == Rule::AnyPath)?;
+    let packet = DataPacket::parse(datagram)
+        .ok()
+        .filter(|it| it.header.rule == Rule::AnyPath && !it.header.is_sealed)?;
     let (header, trail, waypoints) = (packet.header, packet.trail(sender), packet.slots.waypoints());
     let flag = if header.options.is_empty() { 0 } else { HAS_OPTIONS };
     out.push(DATA + waypoints.clone().count() as u8);

@@ -90,7 +90,7 @@ proptest! {
     fn no_waypoints_make_a_packet_loop_or_multiply(
         dest in 0_u8..7,
         trail in vec(0_u8..7, 0..2),
-        waypoints in prop_oneof![vec(0_u8..4, 0..6), vec(0_u8..3, 60..70)],
+        waypoints in prop_oneof![vec(0_u8..4, 0..6), vec(0_u8..3, 48..54)],
         inner in prop_oneof![(0_u8..7, 0_u8..9).prop_map(|(to, ttl)| udp4(1, to, ttl, 9)), wild_ip()],
     ) {
         RING.follow(datagram(dest, &trail, &waypoints, &inner), &Arc::default());
