@@ -346,7 +346,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: many tunnels crowd the periods out")]
     fn a_bad_second_shows_for_its_own_time_alone_after_half_an_hour_however_many_tunnels_are_busy() {
         let is_blurred = |tunnels: usize| {
             let dir = tempfile::tempdir().unwrap();
@@ -366,7 +365,7 @@ mod tests {
             asked(&archive, 130, 190).0.is_trouble()
         };
         assert!(!is_blurred(16));
-        assert!(!is_blurred(300), "known issue: many tunnels crowd the periods out");
+        assert!(!is_blurred(300));
     }
 
     #[test]

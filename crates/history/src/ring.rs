@@ -10,10 +10,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use neap_api::control::history::{Entry, Event, Topic};
 
 const FILE_BYTES: u64 = 4 << 20;
+/// The readings grow with the number of busy tunnels. So their file grows on until it spans this long, within its own bound.
+const READINGS_SPAN: SignedDuration = SignedDuration::from_hours(1);
+const READINGS_BYTES: u64 = 64 << 20;
 /// What stays in memory while there is no disk.
 const UNSAVED_BYTES: usize = 512 << 10;
 
@@ -51,7 +54,7 @@ pub(crate) fn save(rings: &mut [Ring]) {
         let Some(files) = &ring.files else { return };
         // A write that fails may leave any length behind.
         ring.length = None;
-        match append(files, &ring.lines()) {
+        match append(files, ring.topic, &ring.lines()) {
             Ok(undo) => {
                 ring.length = undo.0.metadata().ok().map(|it| it.len());
                 written.push((undo, &mut ring.length));
@@ -144,9 +147,7 @@ impl Ring {
     /// The time before which entries may have made way, if any may have.
     pub fn whole_from(&self) -> Option<Timestamp> {
         let older = self.files.as_ref().map(|[older, _]| older).filter(|path| path.is_file());
-        let rolled =
-            older.and_then(|path| first_time(BufReader::new(File::open(path).ok()?.take(FILE_BYTES))));
-        rolled.max(self.kept_from)
+        older.and_then(|path| first_time_in(path)).max(self.kept_from)
     }
 
     /// Skips a line that a power cut tore, or that a later version wrote.
@@ -171,7 +172,7 @@ impl Ring {
         };
         for path in self.files.iter().flatten().filter(|path| path.is_file()) {
             File::open(path)
-                .and_then(|file| read(&mut BufReader::new(file.take(FILE_BYTES))))
+                .and_then(|file| read(&mut BufReader::new(file.take(READINGS_BYTES))))
                 .with_context(|| path.display().to_string())?;
         }
         let (front, back) = self.unsaved.as_slices();
@@ -189,11 +190,25 @@ fn first_time(lines: impl BufRead) -> Option<Timestamp> {
     lines.find_map(|line| serde_json::from_slice(&line).ok().map(|entry: Entry| entry.time))
 }
 
+fn first_time_in(path: &Path) -> Option<Timestamp> {
+    first_time(BufReader::new(File::open(path).ok()?.take(FILE_BYTES)))
+}
+
+/// Whether these lines must begin a new file.
+fn is_full(path: &Path, topic: Topic, lines: &[u8]) -> bool {
+    let Ok(length) = fs::metadata(path).map(|file| file.len() + lines.len() as u64) else { return false };
+    let is_brief = || {
+        let times = first_time_in(path).zip(first_time(lines));
+        times.is_some_and(|(first, latest)| latest.duration_since(first) < READINGS_SPAN)
+    };
+    length >= FILE_BYTES && !(topic == Topic::Readings && length < READINGS_BYTES && is_brief())
+}
+
 /// Writes all of the lines or none. The files are opened anew each time, so they may be deleted at any time.
 /// Gives the file and its former length.
-fn append([older, newer]: &[PathBuf; 2], lines: &[u8]) -> io::Result<(File, u64)> {
+fn append([older, newer]: &[PathBuf; 2], topic: Topic, lines: &[u8]) -> io::Result<(File, u64)> {
     newer.parent().map(fs::create_dir_all).transpose()?;
-    if fs::metadata(newer).is_ok_and(|file| file.len() + lines.len() as u64 >= FILE_BYTES) {
+    if is_full(newer, topic, lines) {
         fs::rename(newer, older)?;
     }
     let mut file = File::options().create(true).read(true).append(true).open(newer)?;
