@@ -7,13 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
 use neap_api::control::errand::{Errand, Heir};
-use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route};
+use neap_api::control::{Daemon, Error};
 use neap_api::map::{FleetMap, NodeState, Tunnel};
 use neap_packet::is_default;
 
 use super::fit::{Demand, Drain, Fit, Shortage, TAKEN, fit};
-use super::refusals::{self, Successions};
-use super::shared::{Choice, MOST_ASKED, WHERE_TO, passing, replies};
+use super::shared::{Choice, MOST_ASKED, WHERE_TO, announcers, passing, replies};
 use crate::check::Check;
 
 #[derive(Default)]
@@ -23,19 +22,6 @@ pub(super) struct Later {
     demands: Vec<Demand>,
     /// Some of that is clients who leave an exit that is not drained.
     pub changes_exit: bool,
-    /// What the nodes would refuse to which only this drain sends traffic.
-    pub refusals: Check,
-}
-
-/// The nodes that have a prefix in common with another. `own` are the id and the prefixes of this one.
-fn sharing_nodes(daemon: &dyn Daemon, own: (u16, &[IpNet])) -> Result<BTreeSet<u16>, Error> {
-    let routes: Vec<Route> = control::ask(daemon, &Request::Routes, DEFAULT_TIMEOUT)?;
-    let lists = routes.iter().flat_map(|it| [(it.id, &it.prefixes[..]), (it.id, &it.refused[..])]);
-    let mut announcers = BTreeMap::<_, Vec<_>>::new();
-    for (node, prefixes) in lists.chain([own]) {
-        prefixes.iter().for_each(|prefix| announcers.entry(prefix).or_default().push(node));
-    }
-    Ok(announcers.into_values().filter(|nodes| nodes.len() > 1).flatten().collect())
 }
 
 impl Later {
@@ -53,7 +39,7 @@ impl Later {
         };
         let (up, drained) = (nodes(|it| it.state == NodeState::Up), nodes(|it| it.drained));
         let is_leaving = |node| drain.is_node(node);
-        let mut sharing = sharing_nodes(daemon, own)?;
+        let mut sharing = BTreeSet::from_iter(announcers(daemon, own)?.into_keys().flatten());
         sharing.retain(|&node| up.contains(&node) && !is_leaving(node));
 
         // By a sender, and the node that serves it now.
@@ -74,7 +60,7 @@ impl Later {
 
         let replies = replies(daemon, map, pairs.iter().map(|it| it.1), room);
         let questions = pairs.iter().map(|&(far, node)| ((far, node), (far, Errand::Heirs { node })));
-        let (mut later, mut successions) = (Self::default(), Successions::new());
+        let mut later = Self::default();
         for ((far, node), heirs) in room.ask_each::<_, Vec<Heir>>(daemon, map, questions, WHERE_TO) {
             for Heir { prefix, node: next, mbit: there, others, .. } in heirs {
                 let mbit = [there, replies.get(&(node, prefix, far)).copied().unwrap_or(0.0)];
@@ -88,13 +74,10 @@ impl Later {
                 if let Some(heir) = heir.filter(|&heir| is_drained || choice.would_change(far, node, heir)) {
                     later.demands.extend(passing(far, [node, heir], mbit));
                     later.changes_exit |= !is_drained && is_default(prefix);
-                    if !is_drained {
-                        successions.entry([node, heir]).or_default().insert(prefix);
-                    }
                 }
             }
         }
-        Ok(Self { refusals: refusals::check(daemon, map, &successions), ..later })
+        Ok(later)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -103,6 +103,28 @@ impl Shared {
     }
 }
 
+/// The prefixes that several nodes announce, by those nodes.
+pub(super) type Announcers = BTreeMap<BTreeSet<u16>, Vec<IpNet>>;
+
+/// `own` are the id and the prefixes of this node.
+pub(super) fn announcers(daemon: &dyn Daemon, own: (u16, &[IpNet])) -> Result<Announcers, Error> {
+    let routes: Vec<Route> = control::ask(daemon, &Request::Routes, DEFAULT_TIMEOUT)?;
+    let lists = routes.iter().flat_map(|it| [(it.id, &it.prefixes[..]), (it.id, &it.refused[..])]);
+    let (mut by_prefix, mut announcers) = (BTreeMap::<_, BTreeSet<_>>::new(), Announcers::new());
+    for (node, prefixes) in lists.chain([own]) {
+        prefixes.iter().for_each(|&prefix| _ = by_prefix.entry(prefix).or_default().insert(node));
+    }
+    for (prefix, nodes) in by_prefix.into_iter().filter(|it| it.1.len() > 1) {
+        announcers.entry(nodes).or_default().push(prefix);
+    }
+    Ok(announcers)
+}
+
+/// Whether a sender leaves a node at this distance for one at that. It does for a fifth and half a millisecond.
+fn is_worth_leaving(present_ms: f64, other_ms: f64) -> bool {
+    present_ms > 1.2 * other_ms + 0.5
+}
+
 /// Which of some nodes a sender would take once a drain is in force.
 pub(super) struct Choice<'a> {
     before: Distances<'a>,
@@ -127,9 +149,40 @@ impl<'a> Choice<'a> {
         all.min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
     }
 
-    /// Whether the sender would leave the one node for the other. It does for a fifth and half a millisecond.
+    /// Whether the sender would leave the one node for the other.
     pub fn would_change(&mut self, from: u16, present: u16, other: u16) -> bool {
-        self.after.ms(from, present) > 1.2 * self.after.ms(from, other) + 0.5
+        is_worth_leaving(self.after.ms(from, present), self.after.ms(from, other))
+    }
+
+    /// The changes of gateway that the longer ways would cause at any sender, whether it has traffic now or not.
+    ///
+    /// It searches from the gateways, which are fewer than the senders. A tunnel's delay is the same both ways.
+    pub fn successions(&mut self, map: &FleetMap, drain: &Drain, announcers: Announcers) -> Successions {
+        let live = map.nodes.iter().filter(|it| it.state != NodeState::Unreachable && !drain.is_node(it.id));
+        let senders = Vec::from_iter(live.clone().map(|it| it.id));
+        let gateways = BTreeSet::from_iter(announcers.keys().flatten().copied());
+        let distances =
+            BTreeMap::from_iter(live.filter(|it| !it.drained && gateways.contains(&it.id)).map(|it| {
+                let to = |&sender| [self.before.ms(it.id, sender), self.after.ms(it.id, sender)];
+                (it.id, Vec::from_iter(senders.iter().map(to)))
+            }));
+        let mut successions = Successions::new();
+        for (nodes, prefixes) in &announcers {
+            let mut changes = BTreeSet::new();
+            for sender in 0..senders.len() {
+                let ways = nodes.iter().filter_map(|node| Some((*node, distances.get(node)?[sender])));
+                let nearest = |time: usize| ways.clone().min_by(|a, b| a.1[time].total_cmp(&b.1[time]));
+                let (Some((_, [least, _])), Some((heir, [_, heirs]))) = (nearest(0), nearest(1)) else {
+                    break;
+                };
+                let left = ways.filter(|&(_, [before, after])| {
+                    !is_worth_leaving(before, least) && is_worth_leaving(after, heirs)
+                });
+                changes.extend(left.map(|(node, _)| [node, heir]));
+            }
+            changes.into_iter().for_each(|it| successions.entry(it).or_default().extend(prefixes));
+        }
+        successions
     }
 }
 

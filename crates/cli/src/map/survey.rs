@@ -11,9 +11,9 @@ use super::fit::{Demand, Drain, Fit, Shortage};
 use super::later::Later;
 use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key, measure, suspects};
 use super::rehearsals::Rehearsals;
-use super::shared::{Handover, Shared, handover};
-use super::structure;
+use super::shared::{Choice, Handover, Shared, announcers, handover};
 use super::watch::Watch;
+use super::{refusals, structure};
 use crate::check::{Check, Verdict};
 use crate::columns::mbit;
 
@@ -135,6 +135,12 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Fo
     let drain = subject(daemon, &map, status.id, peers)?;
     let mut check = structure::check(&map, status.id, &drain);
     check.merge(shared.check(daemon, &map));
+    let announcers = announcers(daemon, (status.id, &status.prefixes))?;
+    check.merge(refusals::check(
+        daemon,
+        &map,
+        &Choice::new(&map, &drain).successions(&map, &drain, announcers),
+    ));
     let mut forecast = if check.verdict() == Verdict::Unsafe {
         Forecast::default()
     } else if peers.is_empty() && status.drained && !is_check {
@@ -230,11 +236,9 @@ fn room(
             }
             let mut hazards = obstacles(&map, &Fit { shortages, ..fit });
             hazards.extend((!hazards.is_empty() && !later.is_empty()).then(|| LATER.into()));
-            let mut check = Check { hazards, doubts: Vec::new() };
-            check.merge(later.refusals.clone());
             return Ok(Forecast {
                 moved_mbit: demands.iter().fold(0.0, |sum, it| sum + it.mbit),
-                check,
+                check: Check { hazards, doubts: Vec::new() },
                 unproven: room.doubts,
                 is_rehearsed,
                 watch: (has_begun || !demands.is_empty()).then(|| {

@@ -287,6 +287,18 @@ fn a_relays_drain_asks_the_gateway_that_it_would_send_the_traffic_to() {
 }
 
 #[test]
+fn so_it_does_for_a_sender_that_is_quiet() {
+    let (mut network, stream) = beside_a_way_to_a_stricter_gateway();
+    network[stream].next = neap_core::Time::NEVER;
+    network.run_for(Span::secs(90));
+    for command in ["drain --check", "drain", "drain to2"] {
+        network.refused(4, command, "node3 would refuse what node1 sends from 10.1.0.1");
+    }
+    // No sender changes its gateway for this one.
+    assert_eq!(network.verdict(3, "drain --check to2").0, Verdict::Safe);
+}
+
+#[test]
 fn a_senders_network_is_not_judged_by_another_nodes_part_of_it() {
     let (mut network, stream) = beside_a_stricter_gateway();
     network.configure(1, "announce = ['10.4.0.0/16']");
