@@ -333,7 +333,7 @@ impl Subnets {
 
     pub fn wayless(&self, config: &Config) -> BTreeSet<IpNet> {
         let is_dead_end = |it: &IpNet| !settings::forwards(&config.device, it.addr().is_ipv4());
-        self.ways.wayless.iter().copied().chain(self.ways.addresses_elsewhere().filter(is_dead_end)).collect()
+        self.ways.wayless.iter().copied().chain(self.ways.forwarded().filter(is_dead_end)).collect()
     }
 
     /// What the node announces. `config` is that of the last refresh.

@@ -29,6 +29,8 @@ pub struct Ways {
     best: BTreeMap<IpNet, Way>,
     /// The networks that have been the host's own addresses.
     held: BTreeSet<IpNet>,
+    /// The networks whose addresses are all the host's own now.
+    local: BTreeSet<IpNet>,
     pub suspended: BTreeSet<IpNet>,
     pub wayless: BTreeSet<IpNet>,
 }
@@ -48,9 +50,12 @@ impl Ways {
     pub fn review(&mut self, networks: &BTreeMap<IpNet, Found>, defaults: &[Route]) -> Vec<IpNet> {
         self.best.retain(|network, _| networks.contains_key(network));
         self.held.retain(|network| networks.contains_key(network));
+        self.local.clear();
         let (mut served, mut suspended, mut wayless) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (&network, found) in networks {
             self.learn(network, found);
+            let is_local = |(it, _): &(Route, _)| it.table == LOCAL_TABLE && it.prefix.contains(&network);
+            self.local.extend(found.routes.iter().any(is_local).then_some(network));
             let Some(&best) = self.best.get(&network) else {
                 wayless.extend(Some(network).filter(|&it| !is_default(it)));
                 continue;
@@ -74,10 +79,10 @@ impl Ways {
         served
     }
 
-    /// The single addresses that the host has a route to, and has never had itself.
-    pub fn addresses_elsewhere(&self) -> impl Iterator<Item = IpNet> {
-        let single = self.best.keys().copied().filter(|it| it.prefix_len() == it.max_prefix_len());
-        single.filter(|it| !self.held.contains(it) && !self.suspended.contains(it))
+    /// The networks that the host reaches only by forwarding, in whole or in part.
+    pub fn forwarded(&self) -> impl Iterator<Item = IpNet> {
+        let reached = self.best.keys().copied().filter(|it| !is_default(*it) && !self.suspended.contains(it));
+        reached.filter(|it| !self.local.contains(it))
     }
 
     fn learn(&mut self, network: IpNet, found: &Found) {

@@ -164,3 +164,17 @@ fn a_network_that_its_node_has_no_way_to_shows_everywhere_unless_it_is_translate
     world.until("all is well", || world.status(1).unwrap().undelivered.is_empty());
     assert!(!world.neap(1, "map").contains("no way"));
 }
+
+#[test]
+fn so_does_one_whose_host_does_not_forward() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.configure(2, "announce = ['10.60.0.0/24', '10.61.0.0/24']");
+        world.run(2, "sysctl -qw net.ipv4.ip_forward=0 && ip link add lan up type veth peer far");
+        world.run(2, "ip link set far up && ip address add 10.60.0.1/24 dev lan");
+        world.run(2, "ip address add 10.61.0.1/24 dev lo");
+    });
+    world.until("the map names it", || world.neap(1, "map").contains("no way to 10.60.0.0/24\n"));
+    world.run(2, "sysctl -qw net.ipv4.ip_forward=1");
+    world.until("all is well", || !world.neap(1, "map").contains("no way"));
+}
