@@ -212,9 +212,11 @@ impl FarEnds {
                 it.unrouted.as_ref().is_some_and(|it| now - it.end < PREFIXES_RETURN_WITHIN)
             });
             self.has_returned_nodes = lost.clone().any(|(_, it)| it.lost_at().is_none());
-            let known = lost.filter_map(|(node, _)| prefixes.known_nodes().get_key_value(node));
-            let all =
-                known.flat_map(|(&node, known)| known.prefixes.iter().map(move |&prefix| (prefix, node)));
+            // A revoked node is no longer known, but the packets for its networks are still its loss.
+            let all = lost.flat_map(|(&node, used)| {
+                let known = prefixes.known_nodes().get(&node).into_iter().flat_map(|it| &it.prefixes);
+                known.copied().chain(used.networks.prefixes()).map(move |prefix| (prefix, node))
+            });
             cx.plane.traffic.blocks.set_lost_nodes(all);
         }
     }
@@ -276,11 +278,13 @@ impl FarEnds {
         uptime > HANDED_OVER_FOR && before > 0 && guards.iter().any(|it| self.unexplained.contains(it))
     }
 
-    /// Drops the nodes that are idle, have left the fleet or been forgotten, or were revoked and are back under a new id.
+    /// Drops the nodes that are idle, have left the fleet or been forgotten, or were revoked and are back under a new id
+    /// while nothing is sent to the old one.
     pub fn tidy(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes) {
         let is_rebuilt = |used: &Used| {
             let mut routed = cx.routed.iter().filter_map(|&node| cx.router.record(node));
             used.lost_at().is_some()
+                && now - used.last >= FORGET_AFTER
                 && used.networks.lack_only_addresses()
                 && routed.any(|it| it.name == used.name)
         };

@@ -246,9 +246,7 @@ fn a_revoked_node_that_was_in_use_counts_as_lost_until_it_is_replaced_or_forgott
     assert_eq!(it.fleet.network.status(1).lost_destinations, 0);
 }
 
-/// The host refuses those packets, so the daemon sees the same as if they had ended.
 #[test]
-#[should_panic(expected = "known issue: traffic to a rebuilt node's former address")]
 fn it_counts_as_lost_for_as_long_as_traffic_goes_to_its_former_address() {
     let mut it = Operator::new(true, 3);
     let stream = it.fleet.network.stream(1, 3, 100);
@@ -258,9 +256,8 @@ fn it_counts_as_lost_for_as_long_as_traffic_goes_to_its_former_address() {
     it.rebuild_node_3();
     it.fleet.network.run_for(Span::secs(30));
     assert!(it.fleet.network[stream].errors > 1000);
-    assert_eq!(
-        it.fleet.network.status(1).lost_destinations,
-        1,
-        "known issue: traffic to a rebuilt node's former address"
-    );
+    assert_eq!(it.fleet.network.status(1).lost_destinations, 1);
+    it.fleet.network[stream].next = neap_core::Time::NEVER;
+    it.fleet.network.run_for(Span::secs(30));
+    assert_eq!(it.fleet.network.status(1).lost_destinations, 0);
 }
