@@ -39,6 +39,11 @@ impl Context {
         self.router.record(node).and_then(|record| record.roles).is_some_and(|roles| roles.drained)
     }
 
+    /// Whether the node's record says that another uses its id.
+    pub fn has_duplicate(&self, node: NodeId) -> bool {
+        self.router.record(node).and_then(|record| record.roles).is_some_and(|roles| roles.has_duplicate)
+    }
+
     pub fn name(&self, node: NodeId) -> String {
         self.router.record(node).map_or_else(|| format!("node {node}"), |record| record.name.clone())
     }

@@ -339,6 +339,7 @@ impl Node {
             roles.tenants = self.cx.plane.traffic.tenants.rules().digest();
             roles.drained = self.drains.is_node_drained() || self.shutdown.has_begun();
             roles.drained_tunnels = self.peers.iter().filter(|it| it.1.drained).take(255).count() as u8;
+            roles.has_duplicate = self.cx.router.has_duplicate(now);
             // An exit's clients stay through a stop, so that must not hide a drain from them.
             roles.stopping = !self.drains.is_news(now) && self.shutdown.has_begun();
             // A node that has not been told its networks has not given them up.
@@ -478,7 +479,9 @@ impl Node {
         self.records.end_turn(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
         if self.sla.tend(&self.cx, now) {
             self.review_offer();
-            if self.sla.wayless.review(&self.cx, now, &self.host.faults.wayless) {
+            if self.sla.wayless.review(&self.cx, now, &self.host.faults.wayless)
+                || self.cx.router.has_duplicate(now) != self.cx.has_duplicate(self.cx.config.id)
+            {
                 self.announce_roles(now);
             }
             let troubles = self.records.take_host_troubles();

@@ -120,6 +120,7 @@ pub enum Reason {
     HostLate,
     Refused,
     Undelivered,
+    DuplicateId,
 }
 
 /// What may be missing from the figures of a minute that is lacking.
@@ -144,7 +145,9 @@ impl Reason {
             Self::Restart | Self::OldVersion => Missing::Fates,
             Self::Unreachable | Self::NoReport | Self::TooLarge => Missing::LikelyLosses,
             Self::Refused => Missing::Packets,
-            Self::Down | Self::HostDrops | Self::TooMany | Self::Undelivered => Missing::Anything,
+            Self::Down | Self::HostDrops | Self::TooMany | Self::Undelivered | Self::DuplicateId => {
+                Missing::Anything
+            }
         }
     }
 
@@ -156,6 +159,9 @@ impl Reason {
             Self::Refused => "this host may have refused packets, and those cannot be counted",
             Self::Undelivered => {
                 "packets went to a node there that has no way to their network; see `neap map`"
+            }
+            Self::DuplicateId => {
+                "two nodes used the id of one end, so its packets were mixed up; see `neap map`"
             }
             Self::NoReport => "the far end sent no report",
             Self::OldVersion => "the far end or a relay runs the old version 0.3.0",

@@ -8,6 +8,11 @@ use crate::wire::{Adjacency, NodeFacts, Versions};
 use crate::{Answers, LinkId, LocalNames, Meter, NodeId, Time};
 
 impl Router {
+    /// Whether another node has used this one's id within the last two minutes.
+    pub fn has_duplicate(&self, now: Time) -> bool {
+        self.vector.has_duplicate(now)
+    }
+
     pub fn set_local_names(&mut self, names: LocalNames) {
         self.census.names = names;
     }

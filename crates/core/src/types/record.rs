@@ -62,6 +62,8 @@ pub struct Roles {
     pub translated: u16,
     /// How many of its tunnels the node has drained. When that falls, senders go back to the gateways that they had left.
     pub drained_tunnels: u8,
+    /// It has heard that another node uses its id, so the packets for it may reach that one.
+    pub has_duplicate: bool,
     /// It is stopping, and may be back in a moment. A node that has only just been drained does not say so.
     pub stopping: bool,
     /// A digest of the tenants that the node enforces, if it has any. Version 0.3.0 drops this too.

@@ -249,6 +249,7 @@ impl RecordPart {
     const DRAINED_TUNNELS: u8 = 12;
     const WAYLESS: u8 = 13;
     const LOST: u8 = 14;
+    const DUPLICATE: u8 = 15;
 
     /// Adds the record's next part.
     pub(crate) fn append(&mut self, part: Self) {
@@ -278,6 +279,7 @@ impl RecordPart {
             drained_tunnels,
             wayless,
             translated,
+            has_duplicate,
             stopping,
             tenants,
         }) = self.roles
@@ -300,6 +302,9 @@ impl RecordPart {
             }
             if drained_tunnels > 0 {
                 out.item(Self::DRAINED_TUNNELS, |out| out.push(drained_tunnels));
+            }
+            if has_duplicate {
+                out.item(Self::DUPLICATE, |_| {});
             }
         }
         if let Some(site) = &self.site {
@@ -345,7 +350,10 @@ impl RecordPart {
                 (roles.has_table, roles.lost) = (true, item.array().ok().map(PrefixDigest));
             } else if let (Self::WAYLESS, Some(roles)) = (kind, &mut roles) {
                 (roles.wayless, roles.translated) = (item.varint()?, item.varint()?);
-            } else if ![Self::TENANTS, Self::DRAINED_TUNNELS, Self::WAYLESS, Self::LOST].contains(&kind)
+            } else if let (Self::DUPLICATE, Some(roles)) = (kind, &mut roles) {
+                roles.has_duplicate = true;
+            } else if kind != Self::TENANTS
+                && !(Self::DRAINED_TUNNELS..=Self::DUPLICATE).contains(&kind)
                 && unknown.len() + item.0.len() + 3 <= Self::MOST_UNKNOWN
             {
                 unknown.item(kind, |out| out.extend_from_slice(item.0));

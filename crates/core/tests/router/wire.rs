@@ -546,6 +546,7 @@ fn the_longest_messages_fit_a_segment() {
             drained: true,
             drained_tunnels: u8::MAX,
             wayless: u16::MAX,
+            has_duplicate: true,
             translated: u16::MAX,
             has_table: true,
             stopping: true,

@@ -153,7 +153,10 @@ impl Sla {
         if (time.duration_since(wall_then) - duration(now - then)).abs() >= LEAST_CLOCK_STEP {
             update.lacking.extend([wall_then, time].map(|at| (at, None, Reason::ClockStep)));
         }
-        for reason in troubles {
+        // The far ends mix up the blocks of two senders with one id.
+        for reason in
+            troubles.into_iter().chain(cx.has_duplicate(cx.config.id).then_some(Reason::DuplicateId))
+        {
             update.lacking.extend([date(then), time].map(|at| (at, None, reason)));
         }
         let [mut outcomes, mut awaited] =
@@ -176,6 +179,7 @@ impl Sla {
             update.lacking.extend(
                 reasons(&outcome)
                     .chain(stall.map(|_| Reason::HostLate))
+                    .chain(cx.has_duplicate(dest).then_some(Reason::DuplicateId))
                     .map(|reason| (sent, Some(site.clone()), reason)),
             );
             update.figures.push((sent, site, class, figures));

@@ -513,3 +513,29 @@ fn no_loss_is_not_claimed_beside_packets_that_may_all_have_been_lost() {
     let row = ask(&network, "lon").rows.remove(0);
     assert_eq!((row.loss, row.loss_before_repair, row.longest_gap_ms), (None, None, None));
 }
+
+#[test]
+fn minutes_lack_while_the_far_end_shares_its_id() {
+    let mut network = Network::new(5, &[(1, 2), (2, 3), (2, 4), (4, 5)]);
+    network[5].config = network[5].config.replace("id = 5", "id = 3");
+    network[1].sla_dir = Some(tempfile::tempdir().unwrap());
+    (1..=4).for_each(|node| network.start(node));
+    network.run_for(Span::secs(30));
+    network.stream(1, 3, 100);
+    network.run_for(Span::secs(60));
+    let marked = |network: &Network| {
+        let lacking = ask(network, "node3").lacking.into_iter();
+        lacking.filter(|it| it.reason == Reason::DuplicateId).map(|it| it.until).max()
+    };
+    assert_eq!(marked(&network), None);
+
+    // The twin is heard on a border that the sender is not on.
+    network.start(5);
+    network.run_for(Span::secs(60));
+    assert!(marked(&network).is_some());
+    network.stop(5);
+    network.run_for(Span::secs(150));
+    let last = marked(&network);
+    network.run_for(Span::secs(120));
+    assert_eq!(marked(&network), last);
+}
