@@ -61,3 +61,18 @@ A drain that parts two quiet nodes is now refused, so tests that used one only t
 | `rebuilt-node-stays-lost.py`, `forget-says-forgotten-but-network-stays-refused.py` | they await tunnels before a new fleet's first policy. With `format = 1` they hold | `a_stolen_key`, `forget_names_a_network_that_stays_refused` |
 
 Five tests that were expected to fail showed limits that are now in the threat model: a shaper's bucket, a path that grows in steps, a late repeat, one flow among a thousand lossy ones, and a rebuilt node's former address. The halves that pass are kept.
+
+## The answers that were still wrong
+
+| what | cure | cost |
+|---|---|---|
+| no mark in `neap sla` for a duplicate id | only the twins and the nodes between them hear of it, so a twin says it in its record | an empty item |
+| a relay's drain compared gateways only for senders with traffic | the changes of gateway follow from the map, by one search from each gateway | an idle drain reads the routes once more |
+| traffic to a rebuilt node's former address | inside a range it reaches the daemon, which now keeps the address while packets come | outside the ranges it is a limit |
+| a host that does not forward passed for delivering | it has no way to any network that is not wholly its own | a one-way stream to such a host's own address in that network raises the alert too |
+| 300 busy tunnels left ten minutes of readings | that file grows until it spans an hour | up to 120 MiB more |
+| one flow's outage hid among others' losses | see below | ranges in place of single figures |
+
+**Flows' gaps.** A lane's losses used to count as one flow's possible outage only if they stood out from chance. I expected that to miss only a rare case. But a plain run of 1,000 flows with 1% of random loss gave "10 ms" as proven, while one flow had had a gap of 300 ms, and a test asserted that the figure was a single one. The statistics are gone: every loss that the report does not place may have been any flow's in its lane. The same run now gives 10 to 1,107 ms. With eight flows kept for each lane it gave 10 to 9,100 ms, as one lane in fifty had more, so 32 are kept. An exact figure would need a report of each lost packet, and a record of each sent one at the ingress. That was not built.
+
+**Late repeats** stay, as a limit. A larger table only moves the bound, and misses the processor's cache for every packet. A number on each datagram would cure it, but a full packet leaves no byte free on a tunnel of 1,420.

@@ -1,8 +1,8 @@
 //! Finds the outages of single flows, while others of their class still arrive.
 //!
 //! What a flow sent into a hole of its [lane](super::lanes) is surely lost. But other flows in the lane may fill the
-//! hole, and the report has room for only the longest. So if a lane has lost far more than its share, the count of its
-//! losses sets a bound to the outage that one of its flows may have had.
+//! hole, and the report has room for only the longest. So any of a lane's flows may have had all of that lane's other
+//! losses in a row, which sets a bound to its outage.
 
 use std::collections::BTreeMap;
 
@@ -19,8 +19,6 @@ const MOST_REMEMBERED: usize = 4096;
 /// sent in so many ticks without a pause, or lost so many in a row.
 const ESTABLISHED_BY: u32 = 8;
 const LOST_IN_A_ROW: u32 = 3;
-/// A lane stands out if the odds against its losses being chance are over e to this power, or about half a billion.
-const STANDS_OUT: f64 = 20.0;
 
 #[derive(Default)]
 struct Flow {
@@ -36,25 +34,20 @@ struct Flow {
     delivered_since: Option<Time>,
 }
 
-/// A lane that has lost more than its share in each of the last blocks.
-struct Suspicion {
-    since: Time,
-    /// The logarithm of the odds against chance.
-    evidence: f64,
-}
-
 /// Follows the flows of one class to one destination.
 #[derive(Default)]
 pub(super) struct FlowGaps {
     flows: BTreeMap<FlowId, Flow>,
-    suspicions: BTreeMap<u8, Suspicion>,
+    /// Since when each crowded lane has had losses in every block that its holes do not explain.
+    unexplained_since: BTreeMap<u8, Time>,
     /// When the last packet of any flow was sent that was delivered.
     last_delivered: Time,
 }
 
 /// How many packets each of the `sent` lanes has lost. The report's counts wrap, so this is the remainder by 256.
-fn losses(sent: &SentLanes, report: Option<&Lanes>) -> Vec<u32> {
-    let Some(report) = report else { return vec![0; sent.0.len()] };
+/// Without a report, any lane may have lost `all` that the block has.
+fn losses(sent: &SentLanes, report: Option<&Lanes>, all: u32) -> Vec<u32> {
+    let Some(report) = report else { return sent.0.iter().map(|it| it.1.packets.min(all)).collect() };
     let counts = BTreeMap::from_iter(report.delivered.iter().zip(&report.counts));
     let lost = |(number, lane): &(u8, SentLane)| match counts.get(number) {
         Some(&&count) => {
@@ -65,26 +58,16 @@ fn losses(sent: &SentLanes, report: Option<&Lanes>) -> Vec<u32> {
     sent.0.iter().map(|it| lost(it).unwrap_or(0)).collect()
 }
 
-/// The logarithm of the odds against a lane with this `share` of the packets having `lost` so many of `all` the losses
-/// by chance. It is `None` unless they are more than its share.
-fn evidence(lost: u32, all: u32, share: f64) -> Option<f64> {
-    // A lane with most of the packets has nothing to stand out from.
-    if share > 0.5 && lost == all && lost >= LOST_IN_A_ROW {
-        return Some(STANDS_OUT);
-    }
-    let (lost, all) = (f64::from(lost), f64::from(all));
-    let term = |seen: f64, share: f64| if seen > 0.0 { seen * (seen / (all * share)).ln() } else { 0.0 };
-    (lost > all * share).then(|| term(lost, share) + term(all - lost, 1.0 - share))
-}
-
 impl FlowGaps {
-    /// Takes the next block with the ticks that were `delivered`, and the `report` of its lanes if it has lost anything.
+    /// Takes the next block with the ticks that were `delivered`, the number of packets that it has `lost`, and the
+    /// `report` of its lanes.
     /// Gives the longest outage that a flow has surely had by itself, and the longest that one may have had.
     pub fn take(
         &mut self,
         period: Period,
         sent: &SentLanes,
         delivered: &Ticks,
+        lost: u32,
         report: Option<&Lanes>,
     ) -> (Span, Span) {
         // Each tick's time, and that of the last delivered one before it.
@@ -95,11 +78,9 @@ impl FlowGaps {
                 self.last_delivered = time;
             }
         }
-        let losses = losses(sent, report);
-        let all_lost = losses.iter().sum();
-        let all_sent: f64 = sent.0.iter().map(|it| f64::from(it.1.packets)).sum();
+        let earlier = std::mem::take(&mut self.unexplained_since);
         let (mut least, mut most) = (Span::ZERO, Span::ZERO);
-        for (&(number, ref lane), lost) in sent.0.iter().zip(losses) {
+        for (&(number, ref lane), lost) in sent.0.iter().zip(losses(sent, report, lost)) {
             let holes = Vec::from_iter(report.iter().flat_map(|it| &it.holes).filter(|it| it.lane == number));
             let is_dark = report.is_some_and(|it| !it.delivered.contains(number));
             let is_lost = |tick: u8| {
@@ -107,11 +88,13 @@ impl FlowGaps {
                     || !delivered.contains(tick)
                     || holes.iter().any(|it| tick.wrapping_sub(it.first) < it.length)
             };
+            let missed = |ticks: &Ticks| ticks.iter().filter(|&it| is_lost(it)).count();
             let is_explained = is_dark || lane.flows.len() == 1 && !holes.is_empty();
-            let evidence =
-                evidence(lost, all_lost, f64::from(lane.packets) / all_sent).filter(|_| !is_explained);
-            let suspect_since = self.suspect(number, period, evidence);
-            if let Some(since) = suspect_since.filter(|_| lane.is_crowded && lost > 0) {
+            let unexplained = if is_explained { 0 } else { lane.unexplained_ticks(lost, missed) };
+            // Nothing is known of the further flows of a crowded lane.
+            if unexplained > 0 && lane.is_crowded {
+                let since = earlier.get(&number).copied().unwrap_or(period.from);
+                self.unexplained_since.insert(number, since);
                 most = most.max(period.until - since + SLOWEST);
             }
             for (id, ticks) in &lane.flows {
@@ -122,46 +105,14 @@ impl FlowGaps {
                 for &((time, last_delivered), is_lost) in &packets {
                     least = least.max(flow.take(time, is_lost, last_delivered));
                 }
-                let possible = flow.bound(packets.iter().map(|it| it.0.0), lost as usize);
-                most = suspect_since.map_or(most, |_| most.max(possible));
+                let lost = if unexplained > 0 { unexplained + missed(ticks) } else { 0 };
+                most = most.max(flow.bound(packets.iter().map(|it| it.0.0), lost));
             }
         }
         let kept_for =
             if self.flows.len() > MOST_REMEMBERED { period.until - period.from } else { REMEMBERED_FOR };
         self.flows.retain(|_, it| period.until - it.last_sent < kept_for);
         (least, most)
-    }
-
-    /// The same for a report that has no lanes, as a node of 0.4.0 has written or relayed it. Any flow may have had all of
-    /// the `lost` packets that the class's own outages do not explain. Gives only the longest outage that one may have had.
-    pub fn take_without_lanes(
-        &mut self,
-        period: Period,
-        sent: &SentLanes,
-        delivered: &Ticks,
-        lost: u32,
-    ) -> Span {
-        let flows = Vec::from_iter(sent.0.iter().flat_map(|(_, lane)| &lane.flows));
-        let missed = |ticks: &Ticks| ticks.iter().filter(|&it| !delivered.contains(it)).count();
-        let unexplained = (lost as usize).saturating_sub(flows.iter().map(|(_, ticks)| missed(ticks)).sum());
-        let (mut earlier, mut most) = (std::mem::take(self).flows, Span::ZERO);
-        for (id, ticks) in &flows {
-            let delivered_since = earlier.remove(id).and_then(|it| it.delivered_since);
-            let flow = self.flows.entry(*id).or_insert(Flow { delivered_since, ..Flow::default() });
-            let times = Vec::from_iter(period.ticks().filter(|it| ticks.contains(it.0)).map(|it| it.1));
-            most = most.max(flow.bound(times.into_iter(), unexplained + missed(ticks)));
-        }
-        if unexplained > 0 && flows.len() > 1 { most } else { Span::ZERO }
-    }
-
-    /// Adds a block's `evidence` against a lane. If that stands out now, or did until this block, says since when.
-    fn suspect(&mut self, lane: u8, period: Period, evidence: Option<f64>) -> Option<Time> {
-        let mut suspicion =
-            self.suspicions.remove(&lane).unwrap_or(Suspicion { since: period.from, evidence: 0.0 });
-        suspicion.evidence += evidence.unwrap_or(0.0);
-        let since = (suspicion.evidence >= STANDS_OUT).then_some(suspicion.since);
-        self.suspicions.extend(evidence.map(|_| (lane, suspicion)));
-        since
     }
 }
 
@@ -193,9 +144,15 @@ impl Flow {
 
     /// Takes the times at which it `sent` in a block. Gives its longest outage, had it `lost` so many of those in a row.
     fn bound(&mut self, sent: impl Iterator<Item = Time> + Clone, lost: usize) -> Span {
-        let times = Vec::from_iter(self.delivered_since.or(sent.clone().next()).into_iter().chain(sent));
+        let before = self.delivered_since.filter(|_| self.unbroken as usize > sent.clone().count());
+        let times = Vec::from_iter(before.or(sent.clone().next()).into_iter().chain(sent));
         let last = times.len() - 1;
         self.delivered_since = Some(times[last.saturating_sub(lost)]);
-        (0..last).map(|from| times[last.min(from + lost + 1)] - times[from]).max().unwrap_or_default()
+        let is_one_flow = self.unbroken >= ESTABLISHED_BY;
+        (0..last)
+            .filter(|_| lost > 0 && is_one_flow)
+            .map(|from| times[last.min(from + lost + 1)] - times[from])
+            .max()
+            .unwrap_or_default()
     }
 }

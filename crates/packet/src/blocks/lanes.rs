@@ -12,7 +12,7 @@ const MOST_HOLES: usize = 24;
 /// One that the block begins or ends with, and one inside.
 const HOLES_OF_A_LANE: usize = 2;
 /// The ingress keeps the ticks of so many flows in each lane.
-const FLOWS_OF_A_LANE: usize = 8;
+const FLOWS_OF_A_LANE: usize = 32;
 
 /// The lanes in which a block has packets, in order.
 #[derive(Default)]
@@ -75,6 +75,19 @@ pub(super) struct SentLane {
     pub flows: SmallVec<[(FlowId, Ticks); 1]>,
     /// Further flows did too.
     pub is_crowded: bool,
+}
+
+impl SentLane {
+    /// How many further ticks a flow may have missed, if the lane has `lost` so many packets. `missed` counts those of a
+    /// flow's ticks that are known to be lost.
+    pub fn unexplained_ticks(&self, lost: u32, missed: impl Fn(&Ticks) -> usize) -> usize {
+        let ticks: usize = self.flows.iter().map(|it| it.1.iter().count()).sum();
+        let known: usize = self.flows.iter().map(|it| missed(&it.1)).sum();
+        let in_a_tick = if self.is_crowded { 1 } else { (self.packets as usize).div_ceil(ticks) };
+        let packets = (lost as usize).saturating_sub(known * in_a_tick);
+        // Beside a fast flow, a slow one misses a tick with each packet.
+        if self.flows.len() == 1 { packets / in_a_tick } else { packets }
+    }
 }
 
 pub(super) type SentLanes = ByLane<SentLane>;

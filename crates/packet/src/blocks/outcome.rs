@@ -204,13 +204,10 @@ impl Block {
 
     fn gaps_of_flows(&self, reported: Option<&Reported>, gaps: &mut FlowGaps) -> (Span, Span) {
         match reported.map(|it| it.report.survivors.as_ref()) {
-            Some(None) => gaps.take(self.period, &self.lanes, &self.stamped_ticks, None),
-            Some(Some(Survivors { ticks, lanes: Some(lanes), .. })) if self.longest_wait <= DATED_WITHIN => {
-                gaps.take(self.period, &self.lanes, ticks, Some(lanes))
-            }
-            Some(Some(Survivors { ticks, lanes: None, .. })) if self.longest_wait <= DATED_WITHIN => {
+            Some(None) => gaps.take(self.period, &self.lanes, &self.stamped_ticks, 0, None),
+            Some(Some(Survivors { ticks, lanes, .. })) if self.longest_wait <= DATED_WITHIN => {
                 let lost = self.stamped.total().saturating_sub(reported.map_or(0, |it| it.report.delivered));
-                (Span::ZERO, gaps.take_without_lanes(self.period, &self.lanes, ticks, lost))
+                gaps.take(self.period, &self.lanes, ticks, lost, lanes.as_ref())
             }
             _ => {
                 *gaps = FlowGaps::default();

@@ -40,14 +40,19 @@ fn one_flows_outage_is_not_hidden_by_a_thousand_others_of_its_class() {
 }
 
 #[test]
-fn random_loss_among_a_thousand_flows_leaves_the_gap_known() {
+fn random_loss_among_a_thousand_flows_gives_a_range_that_has_the_longest_gap_of_any() {
     let (mut network, game) = line_of_one_class();
     let others = add_flows(&mut network, 1000, 100);
     network.lose_at_random(1, 2, 0.01);
     network.run_for(Span::secs(8));
-    others.into_iter().for_each(|it| network[it].next = Time::NEVER);
+    others.iter().for_each(|&it| network[it].next = Time::NEVER);
     let (row, _) = finish(&mut network, game);
-    assert!(row.longest_gap_ms.is_some_and(|ms| ms < 530.0), "{row:?}");
+    let seen = others.iter().map(|&it| longest_gap_ms(&network, it)).fold(0.0, f64::max);
+    assert!(row.measured_gap_ms <= seen + 30.0, "{seen} ms: {row:?}");
+    assert!(
+        row.most_gap_ms.is_some_and(|ms| (seen - 30.0..seen + 1000.0).contains(&ms)),
+        "{seen} ms: {row:?}"
+    );
 }
 
 #[test]
@@ -58,7 +63,7 @@ fn short_flows_that_lose_packets_at_random_make_no_long_gap() {
         network.lose_at_random(1, 2, 0.15);
         network.run_for(Span::secs(60));
         let (row, _) = finish(&mut network, game);
-        assert!(row.longest_gap_ms.is_some_and(|ms| ms < 100.0), "with {packets} packets: {row:?}");
+        assert!(row.most_gap_ms.is_some_and(|ms| ms < 100.0), "with {packets} packets: {row:?}");
     }
 }
 
@@ -116,7 +121,6 @@ fn one_flows_outage_is_not_hidden_by_a_report_of_the_last_release() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an outage within its lane's share of the loss")]
 fn nor_by_a_thousand_others_that_lose_as_much() {
     let tells = |loss| {
         let (mut network, game) = line_of_one_class();
@@ -125,5 +129,5 @@ fn nor_by_a_thousand_others_that_lose_as_much() {
         tells_an_outage(&mut network, game, &others, 1600, loss)
     };
     assert!(tells(0.0));
-    assert!(tells(0.05), "known issue: an outage within its lane's share of the loss");
+    assert!(tells(0.05));
 }
