@@ -54,9 +54,14 @@ more often, and ran empty before the next report. So a route that is mostly call
 bounds that. The simulator is then over 80%. Real daemons gave 77% in one more run, so with calls that large the aim of 80% is still missed.
 With streams of 30 s they gave 81%, and with games, smaller calls and backups 89%.
 
-## What it costs (bug 1315, open)
+## What it cost (bug 1315)
 
 A tester, a Claude model, started 40 games at once at another ingress while the `low` streams' route was on hold. The games took the short path, and the streams lost
 9 to 13% for 27 s, until their hold ended. Before, the games took the detour and the streams lost 0.7% for 10 s. That is one run each.
-The promise of bounded flapping would let the streams leave, as new flows have added over a twentieth of the line. But an owner excuses only a route that has grown itself.
-The next step is to count the growth of higher priorities for the held routes below them.
+The promise of bounded flapping lets the streams leave, as new flows have added over a twentieth of the line. But an owner excused only a route that had grown itself.
+
+An owner now keeps each busy queue's load by priority for a minute. A rise of 8% in the higher priorities since a route's change excuses that route.
+On real daemons the streams then lost 0.1% over 30 s, and 0.3% where the games came just after the hold and the first move was too small. No game was detoured. That is one run each.
+
+The same record replaces the sum of all routes' growth of [bug 1052](bug-1052-new-crowd-on-held-routes.md). That sum left out load which routing had brought, and the record cannot.
+So games that a repair brings onto a full line can move a held route, which the judge may count as a flap. The other choice was a minute of loss.

@@ -3,10 +3,11 @@
 //!
 //! *Firm* load is traffic that will not slow down. *Bulk* is heavy TCP or QUIC, which takes whatever it is given.
 
+use super::growth::PastLoads;
 use super::ledger::{Key, Ledger};
 use super::room::{BRIM, FILL, FULL, OVERFLOWING};
 use crate::wire::{Elasticity, Hop};
-use crate::{ByPriority, NodeId, Rate, Span, Time, Unyielding, Usage};
+use crate::{NodeId, Rate, Span, Time, Unyielding, Usage};
 
 /// The time over which the firm load is averaged, so that a chance burst does not make a queue full.
 const SMOOTHING: Span = Span::millis(600);
@@ -68,9 +69,7 @@ pub(super) struct Account {
     pub repair: Rate,
     repair_grants: Ledger,
     pub next_eviction: Time,
-    /// What the senders of each priority offer, bulk included. It is read only when a probe asks.
-    pub loads: ByPriority<Rate>,
-    pub loads_kept_until: Time,
+    pub past: PastLoads,
 }
 
 impl Account {

@@ -2,16 +2,8 @@
 //! and then least harm first. A flow's *harm* is the delay that its detour adds, divided by its rate.
 
 use super::room::{BULK_GAIN, FAR_GAIN};
-use crate::wire::{Growth, Hop, Lot, Offer};
+use crate::wire::{Hop, Lot, Offer};
 use crate::{ByPriority, Priority, Rate};
-
-/// A route on hold may leave an overflow if its own new flows have added this share of the line's rate. The
-/// promise of bounded flapping allows that from 5%, and the rest is a margin for error.
-const GROWTH_THAT_EXCUSES: f64 = 0.06;
-/// So may one that has clearly grown, if all routes together have added this share. That is known less exactly.
-const JOINT_GROWTH_THAT_EXCUSES: f64 = 0.08;
-/// A route has clearly grown if this share of what it sends is new. Less may be the noise of its meter.
-const CLEARLY_NEW: f64 = 0.2;
 
 /// A sender on hold with under this share of the capacity is released last. It loses least by staying in an overflow,
 /// because senders take equal turns in the queue.
@@ -40,21 +32,10 @@ pub(super) struct Precedence {
     pub high_is_sheltered: bool,
 }
 
-/// The lots of the offers that `admit` accepts, each with the index of its offer.
-fn lots(offers: &[Offer], admit: impl Fn(&Offer) -> bool) -> Vec<(usize, Lot)> {
-    let admitted = offers.iter().enumerate().filter(|(_, offer)| admit(offer));
-    admitted
-        .flat_map(|(at, offer)| offer.lots.iter().filter(|lot| lot.flows > 0).map(move |&lot| (at, lot)))
-        .collect()
-}
-
-/// Whether new flows excuse a route from its hold. Its `own` growth is part of what it is `sending`, and of what `all`
-/// routes have added.
-///
-/// Growth is measured against the whole `line_rate`, even if other people's traffic takes most of the line.
-pub(super) fn has_grown((own, sending): (Growth, Rate), all: Rate, line_rate: Rate) -> bool {
-    own.rate >= GROWTH_THAT_EXCUSES * line_rate
-        || own.rate > CLEARLY_NEW * sending && all >= JOINT_GROWTH_THAT_EXCUSES * line_rate
+/// The lots that `admit` accepts, each with the index of its offer.
+fn lots(offers: &[Offer], admit: impl Fn(&Offer, Priority) -> bool) -> Vec<(usize, Lot)> {
+    let all = offers.iter().enumerate().flat_map(|(at, offer)| offer.lots.iter().map(move |&lot| (at, lot)));
+    all.filter(|(at, lot)| lot.flows > 0 && admit(&offers[*at], lot.priority)).collect()
 }
 
 /// Releases firm load to clear `share` of the `excess`. Routes that are on hold come last, and only from an overflow
@@ -62,13 +43,13 @@ pub(super) fn has_grown((own, sending): (Growth, Rate), all: Rate, line_rate: Ra
 pub(super) fn shed(
     hop: &Hop,
     (mut excess, share): (Rate, f64),
-    has_grown: impl Fn((Growth, Rate)) -> bool,
+    has_grown: impl Fn(&Offer, Priority) -> bool,
     offers: &[Offer],
     precedence: Precedence,
 ) -> Outcome {
-    let excused = |it| hop.is_overflowing() && has_grown(it);
-    let mut lots =
-        lots(offers, |offer| !offer.bulk && offer.growth.is_none_or(|it| excused((it, offer.sending))));
+    let mut lots = lots(offers, |offer, priority| {
+        !offer.bulk && (offer.growth.is_none() || hop.is_overflowing() && has_grown(offer, priority))
+    });
     let held = |at: usize| offers[at].growth.is_some();
     let slight = |at: usize| held(at) && offers[at].sending < SLIGHT * hop.capacity;
     let rank = |at: usize| (held(at), slight(at));
@@ -116,7 +97,7 @@ pub(super) fn shed(
 /// and then already have all that they want.
 pub(super) fn spread(hop: &Hop, offers: &[Offer], outcome: &mut Outcome) {
     let hop = Hop { firm: hop.firm - outcome.released.iter().map(|it| it.0).sum::<Rate>(), ..*hop };
-    let mut lots = lots(offers, |offer| offer.bulk && offer.growth.is_none());
+    let mut lots = lots(offers, |offer, _| offer.bulk && offer.growth.is_none());
     lots.sort_by(|(_, a), (_, b)| a.priority.cmp(&b.priority).then(b.value.total_cmp(&a.value)));
     let mut flows = hop.bulk_flows;
     for (at, lot) in lots {
@@ -132,6 +113,7 @@ pub(super) fn spread(hop: &Hop, offers: &[Offer], outcome: &mut Outcome) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::Growth;
     use crate::{LinkId, NodeId};
 
     fn hop(firm: Rate, bulk_flows: u16) -> Hop {
@@ -143,8 +125,9 @@ mod tests {
         Offer { lots, ..Offer::none(LinkId(0), NodeId(2)) }
     }
 
-    fn shed(hop: &Hop, excess: (Rate, f64), line_rate: Rate, offers: &[Offer]) -> Outcome {
-        super::shed(hop, excess, |own| has_grown(own, 0.0, line_rate), offers, Precedence::default())
+    fn shed(hop: &Hop, excess: Rate, offers: &[Offer]) -> Outcome {
+        let has_grown = |offer: &Offer, _| offer.growth.is_some_and(|growth| growth.rate > 5.0);
+        super::shed(hop, (excess, 1.0), has_grown, offers, Precedence::default())
     }
 
     /// What leaves of three offers of 10 each, whose priority rises as their harm falls.
@@ -155,7 +138,7 @@ mod tests {
                 ..offer(0.0, 0, 0.0)
             },
         );
-        rates(&super::shed(&hop(firm, 0), (firm - 87.0, 1.0), |_| false, &offers, precedence))
+        rates(&super::shed(&hop(firm, 0), (firm - 87.0, 1.0), |_, _| false, &offers, precedence))
     }
 
     #[test]
@@ -177,12 +160,8 @@ mod tests {
 
     #[test]
     fn just_the_excess_leaves_in_whole_flows_and_least_harm_first() {
-        let outcome = shed(
-            &hop(100.0, 0),
-            (13.0, 1.0),
-            100.0,
-            &[offer(20.0, 10, 5.0), offer(8.0, 1, 1.0), offer(30.0, 1, 9.0)],
-        );
+        let outcome =
+            shed(&hop(100.0, 0), 13.0, &[offer(20.0, 10, 5.0), offer(8.0, 1, 1.0), offer(30.0, 1, 9.0)]);
         assert_eq!(
             (rates(&outcome), outcome.clearing_harm, outcome.cleared),
             (vec![6.0, 8.0, 0.0], 38.0 / 14.0, true)
@@ -191,8 +170,7 @@ mod tests {
 
     #[test]
     fn what_is_dropped_on_the_way_must_leave_too() {
-        let outcome =
-            shed(&hop(100.0, 0), (13.0, 1.0), 100.0, &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }]);
+        let outcome = shed(&hop(100.0, 0), 13.0, &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }]);
         assert_eq!(rates(&outcome), [63.0]);
     }
 
@@ -201,8 +179,7 @@ mod tests {
         let leaves = |firm, growth| {
             shed(
                 &hop(firm, 0),
-                (8.0, 1.0),
-                100.0,
+                8.0,
                 &[Offer { growth: Some(Growth { rate: growth, seconds: 9 }), ..offer(9.0, 1, 1.0) }],
             )
             .cleared
@@ -214,7 +191,7 @@ mod tests {
     fn bulk_leaves_for_a_clearly_better_tunnel_and_half_of_it_stays_unless_that_is_far_better() {
         let leave = |flows, worths: &[f64]| {
             let offers: Vec<_> = worths.iter().map(|&it| Offer { bulk: true, ..offer(1.0, 1, it) }).collect();
-            let mut outcome = shed(&hop(0.0, flows), (0.0, 1.0), 100.0, &offers);
+            let mut outcome = shed(&hop(0.0, flows), 0.0, &offers);
             spread(&hop(0.0, flows), &offers, &mut outcome);
             rates(&outcome)
         };

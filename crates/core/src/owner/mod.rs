@@ -12,11 +12,11 @@
 //!
 //! | file | step |
 //! |---|---|
-//! | `admission/account.rs` | the owner finds that the load is over the mark in `room.rs` |
-//! | `admission/shedding.rs` | it solicits offers from its heaviest senders |
+//! | `owner/account.rs` | the owner finds that the load is over the mark in `room.rs` |
+//! | `owner/shedding.rs` | it solicits offers from its heaviest senders |
 //! | `ingress/negotiation/offers.rs`, with `ingress/plan.rs` | each ingress finds detours, and offers its flows at their harm |
-//! | `admission/auction.rs` | the owner releases the excess, lowest priority and least harm first. `growth.rs` finds whether routes on hold may go |
-//! | `ingress/negotiation/claims.rs`, `admission/relay.rs` | the ingress claims room, and the owners along each detour grant it |
+//! | `owner/auction.rs` | the owner releases the excess, lowest priority and least harm first. `growth.rs` finds whether routes on hold may go |
+//! | `ingress/negotiation/claims.rs`, `owner/relay.rs` | the ingress claims room, and the owners along each detour grant it |
 //! | `ingress/route/` | the ingress moves the flows, and starts its hold |
 //!
 //! `priorities.rs` tells ingresses how much of a tunnel's load their new flows of a higher priority may disregard.
@@ -35,7 +35,6 @@ mod shedding;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::account::Account;
-use self::growth::PastLoads;
 pub(crate) use self::ledger::GRANT_LASTS;
 use self::queues::{Queue, queues, read_repair_loads, repair_rate};
 pub(crate) use self::relay::{granted, has_jumped};
@@ -67,7 +66,6 @@ enum Newcomer {
 pub(crate) struct Owner {
     accounts: BTreeMap<Queue, Account>,
     rounds: BTreeMap<Queue, Shedding>,
-    past: PastLoads,
     watchers: BTreeMap<LinkId, Watchers>,
     /// Claims that wait for their link's capacity to be measured, each with the time at which it stops waiting.
     waiting: Vec<(Time, LinkId, Probe)>,
@@ -126,16 +124,19 @@ impl Owner {
     pub fn tick(&mut self, node: &mut Node<'_>) {
         let (now, mut busy) = (node.now, BTreeSet::new());
         read_repair_loads(node);
-        for (queue, usage, unyielding) in node.link_ids().flat_map(|link| queues(node, link)) {
-            if let Queue::Link(link) = queue {
-                self.past.note(now, link, usage.offered);
-            }
+        for (queue, usage, unyielding) in Vec::from_iter(node.link_ids().flat_map(|link| queues(node, link)))
+        {
             let repair = repair_rate(node, queue);
             let is_busy = Account::is_needed_for(&Usage { offered: usage.offered + repair, ..usage });
             if (is_busy || self.accounts.contains_key(&queue)) && busy.insert(queue) {
                 let account = self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage));
                 account.observe(now, usage);
                 (account.unyielding, account.repair) = (unyielding, repair);
+                if usage.offered > usage.capacity / 2.0 && account.past.is_due(now) {
+                    let senders =
+                        priorities::senders(node, queue).into_iter().flat_map(|(_, senders)| senders);
+                    account.past.note(now, senders.collect());
+                }
             }
         }
         self.accounts.retain(|queue, account| busy.contains(queue) && account.is_needed());
@@ -159,15 +160,12 @@ impl Owner {
         if !shedding.is_due(node.now, &state, prompted) {
             return;
         }
-        let (mut links, mut senders) = (Vec::new(), Vec::new());
+        let mut senders = Vec::new();
         for (link, own) in priorities::senders(node, queue) {
             let hop = self.describe(node, link);
-            links.push(link);
             senders.extend(own.into_iter().map(|sender| (sender, hop)));
         }
-        let shedding = self.rounds.entry(queue).or_default();
-        shedding.crowd.count(node.now, &self.past, &links, senders.iter().map(|it| it.0));
-        shedding.solicit(node, &state, excess, senders);
+        self.rounds.entry(queue).or_default().solicit(node, &state, excess, senders);
     }
 
     pub fn hold_auctions(&mut self, node: &mut Node<'_>) {

@@ -11,10 +11,7 @@ use super::queues::{Queue, queues};
 use super::room::{FULL, OVERFLOWING};
 use crate::node::Node;
 use crate::wire::{Hop, Probe, Purpose, Yield};
-use crate::{ByPriority, HIGH_SHARE, LinkId, Rate, Sender, Span};
-
-/// How long the sums of a queue's senders are kept. Reading them visits every sender.
-const SUMS_KEEP: Span = Span::millis(500);
+use crate::{ByPriority, HIGH_SHARE, LinkId, Rate, Sender};
 
 /// The senders of each link that passes the queue, without their repair packets.
 pub(super) fn senders(node: &mut Node<'_>, queue: Queue) -> Vec<(LinkId, Vec<Sender>)> {
@@ -38,23 +35,19 @@ pub(super) fn shelters_high(queue: Queue, hop: &Hop, loads: &ByPriority<Rate>) -
 
 impl Owner {
     /// The report on the link for a probe, with what makes way there for new flows.
-    pub(super) fn describe_to(&mut self, node: &mut Node<'_>, link: LinkId, probe: &Probe) -> Hop {
+    pub(super) fn describe_to(&self, node: &Node<'_>, link: LinkId, probe: &Probe) -> Hop {
         let (queue, hop) = self.tightest(node, link);
         // A tunnel that is under half full has room for all.
         let is_wanted = !matches!(probe.purpose, Purpose::Reserve(_)) && hop.firm > hop.capacity / 2.0;
-        let Some((queue, account)) =
-            queue.filter(|_| is_wanted).and_then(|it| Some((it, self.accounts.get_mut(&it)?)))
+        let Some((&queue, account)) =
+            queue.filter(|_| is_wanted).and_then(|it| self.accounts.get_key_value(&it))
         else {
             return hop;
         };
-        if node.now >= account.loads_kept_until {
-            account.loads = loads(senders(node, queue).iter().flat_map(|it| &it.1));
-            account.loads_kept_until = node.now + SUMS_KEEP;
-        }
-        let ByPriority { high, normal, low } = account.loads;
+        let loads @ ByPriority { high, normal, low } = account.past.latest();
         let headroom = |lower: Rate| (lower - hop.bulk).min((OVERFLOWING - FULL) * hop.capacity).max(0.0);
         let to_high = match probe.has_high {
-            true if shelters_high(queue, &hop, &account.loads) => (hop.firm - high).max(0.0),
+            true if shelters_high(queue, &hop, &loads) => (hop.firm - high).max(0.0),
             true => headroom(normal + low),
             false => 0.0,
         };

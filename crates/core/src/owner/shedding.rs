@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 
 use super::account::Account;
 use super::auction::{self, Precedence};
-use super::growth::{Crowd, Route};
 use super::priorities;
 use super::queues::Queue;
 use crate::link::BULK_SHARE;
@@ -54,6 +53,9 @@ const LONGEST_BULK_BACKOFF: Span = Span::secs(12);
 /// For this long after a queue has become full, a priority is not shed in place of a lower one that is far away or
 /// cannot move yet. Any loss meanwhile falls on the lower one. Half of a settling window is then left for the move.
 const PATIENCE: Span = Span::secs(5);
+
+/// An ingress and a destination.
+type Route = (NodeId, NodeId);
 
 #[derive(Clone, Debug)]
 struct Round {
@@ -114,7 +116,6 @@ pub(super) struct Shedding {
     full_since: Option<Time>,
     /// The number of releases since then. It is halved by each round that has none.
     released: usize,
-    pub crowd: Crowd,
 }
 
 impl Shedding {
@@ -126,9 +127,6 @@ impl Shedding {
 
     pub fn observe(&mut self, now: Time, hop: &Hop) {
         self.released *= usize::from(hop.full);
-        if !hop.full && self.round.is_none() && now - self.closed > LEAVES_WITHIN {
-            self.crowd = Crowd::default();
-        }
         self.full_since = hop.full.then(|| self.full_since.unwrap_or(now));
     }
 
@@ -202,7 +200,6 @@ impl Shedding {
         let Some(round) = self.round.as_mut().filter(|round| round.offers.len() < MOST_OFFERS) else {
             return Err(offer);
         };
-        self.crowd.hear((ingress, offer.dest), offer.growth);
         round.answered +=
             round.awaited.remove(&(ingress, offer.dest)).map_or(offer.sending, |it| it.values().sum());
         round.offers.insert((ingress, offer.dest), offer);
@@ -241,7 +238,7 @@ impl Shedding {
         let precedence = round.precedence((queue, account), hop, is_patient, last);
         let (vector, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut round.offers).into_iter().unzip();
         let has_grown =
-            |it @ (own, _)| auction::has_grown(it, self.crowd.added_since(now, own), account.line_rate());
+            |offer: &Offer, priority| account.past.excuses(now, offer, priority, account.line_rate());
         let mut outcome = auction::shed(hop, (account.excess(), share), has_grown, &offers, precedence);
         if last {
             // What a tunnel is worth to bulk includes the part that its unyielding bulk has.
@@ -260,7 +257,6 @@ impl Shedding {
         {
             if rate > 0.0 && account.can_agree() {
                 account.release(now, (ingress, dest.0), released);
-                self.crowd.release(now, route);
                 (round.relieved, self.released) = (true, self.released + 1);
                 if round.has_crowd {
                     self.passed_over.insert(route, now + LEAVES_WITHIN);

@@ -76,6 +76,20 @@ fn new_games_start_on_a_short_path_that_lower_priorities_keep_full() {
     }
 }
 
+/// The streams are shed at about 15 s. The games come while those are on hold, or after that and so fast that the first
+/// move is too small.
+#[test]
+fn lower_streams_make_way_for_a_surge_of_games_from_another_ingress_whatever_their_hold() {
+    for start_s in [50.0, 85.0] {
+        let (report, _) = at_peak(&[
+            sessions(26, "a", 5.0, "low", [14.0, 1000.0]),
+            sessions(60, "near", 0.5, "high", [start_s, 1000.0]),
+        ]);
+        let lossy = report.series.loss[start_s as usize..].iter().flatten().filter(|&&loss| loss > 0.01);
+        assert!(lossy.count() <= 3 && report.high.as_ref().unwrap().excess_ms.mean < 0.2, "{report}");
+    }
+}
+
 #[test]
 fn short_calls_keep_the_short_path_full_and_games_stay_on_it() {
     for from in ["a", "near"] {

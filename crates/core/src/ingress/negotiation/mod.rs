@@ -465,7 +465,7 @@ impl Negotiation {
             self.claims.secured.retain(|(it, _)| !it.relieves.is_empty() || !is_outdone(it));
         }
         let mended = self.mended.is_some() && self.claims.window() > MOVE_WITHIN;
-        let grown = self.offers.has_grown(node, route);
+        let grown = self.offers.has_grown(node, route, &cx.probes.reports);
         let secured = &mut self.claims.secured;
         let changed = match &self.reroute {
             Some(reroute) if has_switched => {

@@ -23,9 +23,9 @@ const AMPLE: f64 = 2.0;
 /// A released flow may find that its planned detour has no room left. It then takes a longer one, at up to
 /// this many times the auction's clearing harm.
 const TOLERANCE: f64 = 3.0;
-/// Growth excuses a move only if this share of it is left by then. An owner asks for 6% of its line, and the promise
-/// of bounded flapping for 5%.
-const STILL_GROWN: f64 = 5.0 / 6.0;
+/// Growth excuses a move only if the route has shrunk by less than this share of the tunnel since its offer. An owner asks
+/// for 6% of its line, and the promise of bounded flapping for 5%.
+const MOST_SHRINKING: f64 = 0.01;
 
 /// Offers that have yet to be sent, and the moves that they stand for.
 pub(super) struct Draft {
@@ -168,13 +168,15 @@ impl Offers {
             .filter_map(|(&tunnel, sent)| Some((tunnel, sent, sent.release.filter(|it| it.rate > 0.0)?)))
     }
 
-    /// Whether the route was released for its growth, and still has it. Flows may have ended since the offer.
-    pub fn has_grown(&self, node: &mut Node<'_>, route: &Route) -> bool {
+    /// Whether the route was released for growth, which is still there. Flows may have ended since the offer.
+    pub fn has_grown(&self, node: &mut Node<'_>, route: &Route, reports: &Reports) -> bool {
         self.held && {
             node.want_fresh_flows();
             let flows = node.flows(route.dest);
-            self.released()
-                .any(|(tunnel, sent, _)| route.growth(node, &flows, tunnel).rate >= STILL_GROWN * sent.growth)
+            self.released().any(|(tunnel, sent, _)| {
+                let shrunk = sent.growth - route.growth(node, &flows, tunnel).rate;
+                shrunk <= MOST_SHRINKING * reports.get(tunnel).map_or(0.0, |hop| hop.capacity)
+            })
         }
     }
 
