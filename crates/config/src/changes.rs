@@ -44,6 +44,8 @@ impl Config {
             seeds,
             directed_peers: _,
             policy_keys,
+            sealed,
+            is_sealed_by_file,
             policy: _,
             carried: _,
             is_generated: _,
@@ -89,6 +91,7 @@ impl Config {
         }
         let free = [
             ("policy_keys", *policy_keys != old.policy_keys),
+            ("sealed", (*sealed, *is_sealed_by_file) != (old.sealed, old.is_sealed_by_file)),
             ("seeds", *seeds != old.seeds),
             ("name", *name != old.name),
             ("site", *site != old.site),

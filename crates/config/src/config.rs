@@ -94,6 +94,9 @@ pub struct Config {
     pub directed_peers: usize,
     /// The keys whose policies this node accepts.
     pub policy_keys: Vec<Signer>,
+    /// The node seals from end to end. That holds if either its file or its policy says so, so an older policy cannot undo it.
+    pub sealed: bool,
+    pub is_sealed_by_file: bool,
     /// The policy that [`Settings`](crate::Settings) has worked into the other fields.
     pub policy: Option<Arc<Policy>>,
     /// The networks that have left the node's file, and that it announces only until its first policy comes.

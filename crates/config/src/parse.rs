@@ -58,6 +58,8 @@ struct RawConfig {
     may_announce: Option<BTreeMap<Text, Vec<Text>>>,
     #[serde(default)]
     policy_keys: Vec<Text>,
+    #[serde(default)]
+    sealed: bool,
     device: Option<Text>,
     mtu: Option<Spanned<i64>>,
     copy_dscp: Option<bool>,
@@ -265,6 +267,8 @@ impl Source<'_> {
             directed_peers: 0,
             device,
             policy_keys,
+            sealed: raw.sealed,
+            is_sealed_by_file: raw.sealed,
             policy: None,
             carried: Vec::new(),
             is_generated: false,
@@ -276,6 +280,11 @@ impl Source<'_> {
                 None,
                 format!("policy_keys is missing, and seeds serve only to fetch a policy; {remedy}"),
             ));
+        }
+        if config.sealed && !(config.follows_policy() && config.encryption.key_file.is_some()) {
+            let problem =
+                "sealed needs `private_key_file`, and `policy_keys` for a directory of the other nodes' keys";
+            return Err(self.error(None, format!("{problem}; use the file that `neap fleet` writes")));
         }
         if config.follows_policy() && config.state_dir.is_none() {
             let remedy = "add a line such as state_dir = \"/var/lib/neap\"";

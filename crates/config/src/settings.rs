@@ -79,6 +79,7 @@ impl Settings {
         config.filter.origins = Some(policy.origins.clone());
         config.tenants.clone_from(&policy.tenants);
         config.add_classes(&policy.classes);
+        config.sealed |= policy.sealed;
         config.seed_ranges.clear();
         config.ranges.extend(&policy.ranges);
         config.exit_check.extend(policy.exit_check.iter().filter(|_| file.exit_check.is_empty()));

@@ -44,6 +44,7 @@ impl Config {
         let may_announce =
             |id| origins.is_none_or(|it| it.nodes.contains_key(id) || it.exact.iter().any(|it| it.0 == *id));
         let losses = [
+            ("sealing", policy.sealed),
             ("tenants", !policy.tenants.is_empty() && policy.tenants != self.tenants),
             ("revocations", has_revoked_peer || policy.revoked_ids.keys().any(may_announce)),
             ("networks", member.is_some_and(|it| it.networks().any(|it| !announced.contains(&it)))),

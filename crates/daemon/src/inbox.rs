@@ -65,6 +65,10 @@ pub struct Inbox {
 }
 
 impl Mailbox for Inbox {
+    fn ring(&self) {
+        self.wake(self.inputs.lock());
+    }
+
     fn packet(&self, envelope: Envelope, datagram: &[u8], can_wait: bool) -> bool {
         let mut inputs = self.inputs.lock();
         let link = envelope.link.index();

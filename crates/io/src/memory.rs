@@ -281,6 +281,8 @@ impl Mail {
 }
 
 impl Mailbox for Mail {
+    fn ring(&self) {}
+
     fn packet(&self, envelope: Envelope, datagram: &[u8], _: bool) -> bool {
         self.packets.lock().push((envelope, datagram.into()));
         true

@@ -34,21 +34,33 @@ pub(crate) enum Task {
     Step(Box<Step>),
 }
 
-pub struct KeyWork {
-    pub(crate) party: Party,
-    pub(crate) task: Task,
+pub(crate) enum Work {
+    Tunnel(Party, Task),
+    Sealing(neap_sealing::Work),
 }
 
+pub(crate) enum Done {
+    Tunnel(Party, Task),
+    Sealing(neap_sealing::Done),
+}
+
+pub struct KeyWork(pub(crate) Work);
+
 /// The result of [`KeyWork`], for [`Input::KeyWorkDone`](crate::Input::KeyWorkDone).
-pub struct KeyWorkDone(pub(crate) KeyWork);
+pub struct KeyWorkDone(pub(crate) Done);
 
 impl KeyWork {
-    /// Takes 0.05 to 0.2 ms. Any thread may call it, and pieces of work may run together or in any order.
-    pub fn run(mut self) -> KeyWorkDone {
-        match &mut self.task {
-            Task::Identify { identity, call, caller } => *caller = identity.identify(&call.message),
-            Task::Step(step) => step.run(),
-        }
-        KeyWorkDone(self)
+    /// Takes 0.05 to 0.3 ms. Any thread may call it, and pieces of work may run together or in any order.
+    pub fn run(self) -> KeyWorkDone {
+        KeyWorkDone(match self.0 {
+            Work::Tunnel(party, mut task) => {
+                match &mut task {
+                    Task::Identify { identity, call, caller } => *caller = identity.identify(&call.message),
+                    Task::Step(step) => step.run(),
+                }
+                Done::Tunnel(party, task)
+            }
+            Work::Sealing(work) => Done::Sealing(work.run()),
+        })
     }
 }

@@ -11,6 +11,7 @@
 //! | `prefixes`, `records` | other nodes' prefixes, guards and conflicts; each route's last changes, and what goes to the history, `neap sla` and the change log |
 //! | `policy` | the spreading of the fleet's policy by tunnels and visits, and which neighbours it admits |
 //! | `restart` | the stages of this node's start and stop, and of other nodes' restarts |
+//! | `sealing` | the sessions with the other ends of the overlay, and which packets need one |
 //! | `peers`, `host` | the tunnels, their handshakes, and the tests of their sizes and marks; what the host has last reported |
 //! | `context` | the core, the configuration, the log and the queue of outputs, which every part is lent |
 //! | `interface`, `transmit`, `key_work`, `saved`, `log` | what goes in and out |
@@ -29,6 +30,7 @@ mod prefixes;
 mod records;
 mod restart;
 pub mod saved;
+mod sealing;
 mod transmit;
 
 pub use interface::{Asker, ClientId, HistoryQuery, HostRequest, Input, Now, Output, Start};

@@ -15,11 +15,13 @@ use crate::context::Context;
 use crate::drain::{Drains, Wish};
 use crate::host::HostView;
 use crate::interface::{Asker, ClientId, HistoryQuery, Input, Now, Output, Start};
+use crate::key_work::Done;
 use crate::peers::Peers;
 use crate::policy::Policies;
 use crate::prefixes::Prefixes;
 use crate::records::{Records, Sla};
 use crate::restart::{CatchingUp, Handover, Restarts, Shutdown, Startup, ToRemember};
+use crate::sealing::Sealing;
 
 const SAVE_EVERY: Span = Span::secs(60);
 
@@ -40,6 +42,7 @@ pub struct Node {
     host: HostView,
     prefixes: Prefixes,
     policies: Policies,
+    sealing: Sealing,
     drains: Drains,
     startup: Startup,
     shutdown: Shutdown,
@@ -86,6 +89,12 @@ impl Node {
                 handover.as_ref(),
             ),
             policies: Policies::new(&mut cx, now, handover.as_ref(), std::mem::take(&mut saved.silent_peers)),
+            sealing: Sealing::new(
+                &cx,
+                now,
+                seed,
+                handover.as_mut().map(|it| std::mem::take(&mut it.sealing)),
+            ),
             host: HostView::default(),
             drains: Drains::new(saved.drained),
             prefixes: Prefixes::new(now, &cx.config, &host.record, saved),
@@ -144,6 +153,7 @@ impl Node {
         let parts = [
             self.prefixes.deadline(&self.cx),
             self.policies.deadline(),
+            self.sealing.deadline(),
             self.startup.deadline(&self.cx),
             self.shutdown.deadline(self.last_turn),
             self.restarts.deadline(self.last_turn),
@@ -181,7 +191,12 @@ impl Node {
             Input::Packet(envelope, datagram) => self.receive(now, envelope, datagram),
             Input::Handshake(message) => self.peers.handle_handshake(&mut self.cx, now, message),
             Input::Visit(message) => self.policies.take_visit(&self.cx, now, &mut self.peers, message),
-            Input::KeyWorkDone(done) => self.peers.finish_key_work(&mut self.cx, now, &self.prefixes, done),
+            Input::KeyWorkDone(done) => match done.0 {
+                Done::Tunnel(party, task) => {
+                    self.peers.finish_key_work(&mut self.cx, now, &self.prefixes, party, task)
+                }
+                Done::Sealing(done) => self.sealing.finish(now, done),
+            },
             Input::Request(client, request) => self.requests.push((client, request)),
             Input::Host(host) => self.set_host(now, *host),
             Input::Facts(facts) => {
@@ -228,8 +243,10 @@ impl Node {
         if self.peers.tend(&mut self.cx, now, &self.prefixes, |link| self.restarts.pauses.contains(link)) {
             self.next_save = now;
         }
+        self.sealing.advance(&mut self.cx, now);
         self.publish(now);
         self.cx.plane.vouch(now);
+        self.sealing.send(&mut self.cx, now);
         self.restarts.pauses.answer(&mut self.cx, now, &self.peers);
         self.poll_whys(now);
         self.catching_up.find_room(&mut self.cx, now, &self.peers);
@@ -304,6 +321,7 @@ impl Node {
         self.policies.enforce_tenants(&self.cx, &config);
         self.cx.plane.traffic.classes.configure(&config.classes);
         self.cx.config = config;
+        self.sealing.reconfigure(&self.cx, now);
         self.follow_config(now);
         self.policies.reconfigure(&mut self.cx, now, &self.peers);
         self.peers.remember(&mut self.cx, now);
@@ -337,6 +355,7 @@ impl Node {
     fn announce(&mut self, now: Time, mut record: Record) {
         if let Some(roles) = &mut record.roles {
             roles.tenants = self.cx.plane.traffic.tenants.rules().digest();
+            roles.sealing_run = self.sealing.run();
             roles.drained = self.drains.is_node_drained() || self.shutdown.has_begun();
             roles.drained_tunnels = self.peers.iter().filter(|it| it.1.drained).take(255).count() as u8;
             roles.has_duplicate = self.cx.router.has_duplicate(now);
@@ -380,6 +399,7 @@ impl Node {
                 Event::Record(node) => {
                     prefixes.record_changed(cx, now, node);
                     restarts.record_changed(cx, now, node);
+                    self.sealing.record_changed(cx, now, node);
                 }
                 Event::LinkUp { link, neighbour } => {
                     restarts.pauses.link_up(now, link, neighbour);
@@ -437,11 +457,13 @@ impl Node {
             Arc::new(prefixes.directory().table().clone())
         });
         self.sla.far_ends.publish(cx, now, prefixes, &refresh.changes);
+        let keys = self.sealing.take_keyring(now);
         let version = Some(cx.router.table_version());
         if version != self.published_version
             || prefix_table.is_some()
             || tunnels.is_some()
             || awaited.is_some()
+            || keys.is_some()
         {
             self.published_version = version;
             let awaited = awaited.unwrap_or_else(|| old.awaited.clone());
@@ -458,7 +480,7 @@ impl Node {
                 tunnels: tunnels.unwrap_or_else(|| old.tunnels.clone()),
                 addresses: old.addresses.clone(),
                 tcp_mtu: old.tcp_mtu,
-                keys: old.keys.clone(),
+                keys: keys.or_else(|| old.keys.clone()),
                 awaited,
             }));
         }
@@ -510,7 +532,8 @@ impl Node {
         self.sla.update(&mut self.cx, now, &self.prefixes, &self.host.guards, troubles);
         self.cx.out.save();
         let (device_drops, open_gap_us) = (self.records.device_drops(), self.sla.open_gap.0);
-        let handover = self.policies.hand_over(Handover { device_drops, open_gap_us, ..handover });
+        let sealing = self.sealing.hand_over();
+        let handover = self.policies.hand_over(Handover { device_drops, open_gap_us, sealing, ..handover });
         self.cx
             .out
             .push(Output::Exit(Handover { restarting: self.restarts.restarting(), ..handover }.encode()));
@@ -520,8 +543,18 @@ impl Node {
 /// Clients' requests, and other nodes' errands.
 impl Node {
     fn view(&self) -> View<'_> {
-        let Self { cx, peers, prefixes, policies, host, records, sla, .. } = self;
-        View { cx, peers, prefixes, policies, host, records, sla, is_drained: self.drains.is_node_drained() }
+        let Self { cx, peers, prefixes, policies, sealing, host, records, sla, .. } = self;
+        View {
+            cx,
+            peers,
+            prefixes,
+            policies,
+            sealing,
+            host,
+            records,
+            sla,
+            is_drained: self.drains.is_node_drained(),
+        }
     }
 
     fn take_request(&mut self, now: Time, client: ClientId, request: Request) {

@@ -16,7 +16,7 @@ pub struct Envelope {
     pub arrival: Arrival,
 }
 
-/// Neither call waits, and each returns false if there is no room.
+/// No call waits. Those that take a message return false if there is no room.
 pub trait Mailbox: Send + Sync {
     /// A packet that `can_wait` need not wake the control thread.
     fn packet(&self, envelope: Envelope, datagram: &[u8], can_wait: bool) -> bool;
@@ -24,4 +24,7 @@ pub trait Mailbox: Send + Sync {
     fn handshake(&self, handshake: Handshake) -> bool;
 
     fn visit(&self, message: VisitMessage) -> bool;
+
+    /// Causes a turn, for news that has been left elsewhere.
+    fn ring(&self);
 }

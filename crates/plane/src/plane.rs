@@ -129,6 +129,17 @@ impl Plane {
         self.io.wake();
     }
 
+    /// Has a forwarding thread look for what is due.
+    pub fn wake_forwarding(&self) {
+        self.io.wake();
+    }
+
+    /// What a forwarding thread calls to cause a turn of the control thread.
+    pub fn bell(&self) -> impl Fn() + Send + Sync + use<> {
+        let mailbox = self.mailbox.clone();
+        move || mailbox.ring()
+    }
+
     /// As [`Control::payload`].
     pub fn payload(&self, path: &Path) -> Option<usize> {
         self.io.payload(path)

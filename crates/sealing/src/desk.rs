@@ -77,13 +77,9 @@ impl Desk {
         }
     }
 
-    /// News of any other node is ignored from now on.
-    pub fn list(&self, is_listed: impl Fn(NodeId) -> bool) {
-        for (id, flags) in (0..=u16::MAX).zip(&self.flags) {
-            if is_listed(NodeId(id)) != (flags.load(Relaxed) & LISTED != 0) {
-                flags.fetch_xor(LISTED, SeqCst);
-            }
-        }
+    /// Lists a node that was not listed, or the other way round. News of one that is not listed is ignored.
+    pub fn toggle(&self, node: NodeId) {
+        self.flags[usize::from(node.0)].fetch_xor(LISTED, SeqCst);
     }
 
     pub fn is_listed(&self, node: NodeId) -> bool {

@@ -28,8 +28,8 @@ const MOST_AT_WORK: usize = 96;
 pub enum Summary {
     /// Nothing has needed a session lately.
     Idle,
-    /// Packets have no key, and the node has not answered.
-    Calling,
+    /// There is no key, and the node has lately been called in vain.
+    Unanswered,
     Agreed {
         since: Time,
     },
@@ -42,6 +42,7 @@ pub struct Exchange {
     keyring: Keyring,
     is_published: bool,
     shared: Shared,
+    listed: BTreeSet<NodeId>,
     /// Each with its place in `agenda`, and its news. One stays for as long as it has a door, so the directory bounds them.
     peers: BTreeMap<NodeId, (Peer, Time, Flags)>,
     agenda: BTreeSet<(Time, NodeId)>,
@@ -68,6 +69,7 @@ impl Exchange {
                 outgoing,
                 handshakes: 0,
             },
+            listed: BTreeSet::new(),
             peers: BTreeMap::new(),
             agenda: BTreeSet::new(),
             raised: VecDeque::new(),
@@ -97,9 +99,11 @@ impl Exchange {
 
     /// Call this at the start, and whenever the `trust` has changed. `listed` are the nodes for which that has keys, and keys
     /// that are in use are replaced within `life`.
-    pub fn follow(&mut self, now: Time, trust: &impl Trust, listed: &BTreeSet<NodeId>, life: Span) {
+    pub fn follow(&mut self, now: Time, trust: &impl Trust, mut listed: BTreeSet<NodeId>, life: Span) {
         self.shared.life = life;
-        self.keyring.desk.list(|node| node != self.me && listed.contains(&node));
+        listed.remove(&self.me);
+        listed.symmetric_difference(&self.listed).for_each(|&node| self.keyring.desk.toggle(node));
+        self.listed = listed;
         for node in Vec::from_iter(self.peers.keys().copied()) {
             self.schedule(node, now).0.follow(now, trust);
             self.update_entry(now, node);
@@ -233,7 +237,7 @@ impl Exchange {
         let Some((peer, ..)) = self.peers.get(&node) else { return Summary::Idle };
         match peer.sessions.current(now) {
             Some(session) => Summary::Agreed { since: session.born },
-            None if peer.is_wanted() => Summary::Calling,
+            None if now < peer.unanswered_until => Summary::Unanswered,
             None => Summary::Idle,
         }
     }

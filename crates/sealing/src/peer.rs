@@ -26,6 +26,9 @@ const LONGEST_WAIT: Span = Span::secs(1);
 /// A hint starts no handshake for this long after the last one. So a relay that forges packets in the names of a thousand
 /// nodes takes a twentieth of a core.
 const HINT_REST: Span = Span::secs(4);
+/// A node counts as not answering after so many attempts, and for this long.
+const UNANSWERED_AFTER: u8 = 3;
+const UNANSWERED_FOR: Span = Span::secs(60);
 
 struct Call {
     messages: Vec<(Noise, Handshake)>,
@@ -64,6 +67,8 @@ pub(crate) struct Peer {
     confirmations: u8,
     /// Our latest answer, for the repeats of its call.
     answer: Option<(Arc<Pairing>, Handshake)>,
+    /// Until then an operator is told that the node has not answered.
+    pub unanswered_until: Time,
     /// A piece of work is out. There is only ever one, so a node cannot take more than its turn.
     pub is_at_work: bool,
 }
@@ -81,6 +86,7 @@ impl Peer {
             called: Time(0),
             confirmations: 0,
             answer: None,
+            unanswered_until: Time(0),
             is_at_work: false,
         }
     }
@@ -164,6 +170,9 @@ impl Peer {
             }
             call.next_attempt = now + ((round_trip + SLACK) * (1 << call.attempts.min(4))).min(LONGEST_WAIT);
             call.attempts += 1;
+            if call.attempts > UNANSWERED_AFTER {
+                self.unanswered_until = now + UNANSWERED_FOR;
+            }
         }
         self.call = Some(call);
         None

@@ -37,7 +37,7 @@ pub fn keyrings(nodes: &[NodeId]) -> Vec<Arc<Keyring>> {
     let (now, listed) = (Time(1), BTreeSet::from_iter(nodes.iter().copied()));
     let start = |&node: &NodeId| {
         let (mut exchange, trust) = (Exchange::new(node, node.0.into(), || {}), ById([key(node)]));
-        exchange.follow(now, &trust, &listed, Span::secs(120));
+        exchange.follow(now, &trust, listed.clone(), Span::secs(120));
         exchange.set_needs(Needs { own: Need::Required, ..Needs::default() });
         let keyring = exchange.take_keyring().expect("the first is new");
         nodes.iter().filter(|&&it| it > node).for_each(|&it| _ = keyring.sender(it));

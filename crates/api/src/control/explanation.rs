@@ -30,6 +30,8 @@ pub struct Explanation {
     pub wayless: bool,
     /// Why this node's tenants refuse packets to that address, if they do.
     pub forbidden: Option<String>,
+    /// Absent unless packets for the node are sealed from end to end.
+    pub sealing: Option<super::sealing::Session>,
     /// Nothing if the node is unreachable.
     pub metric_ms: Option<f64>,
     /// The part of every metric that packets spend inside this node, waiting for a processor.

@@ -180,6 +180,18 @@ pub fn render(status: &Status, peers: &[Peer], sla: &[Series]) -> String {
         it.stored && !it.untrusted && it.refused.is_none() && it.conflicting_peers.is_empty()
     });
     page.single("policy_sound", "0 if a policy is wanted, but missing, unstored or disputed.", is_sound);
+    let sealing = status.sealing.clone().unwrap_or_default();
+    page.single(
+        "end_to_end",
+        "1 if the node sends and accepts only packets that are sealed from end to end.",
+        sealing.strict,
+    );
+    page.single("end_to_end_sessions", "The nodes for which it has a key.", sealing.sessions as f64);
+    page.single(
+        "end_to_end_unanswered",
+        "The reachable nodes that it has lately called in vain.",
+        sealing.unanswered.len() as f64,
+    );
     page.single("announced_prefixes", "The prefixes that this node announces.", status.prefixes.len() as f64);
     page.single(
         "suspended_prefixes",

@@ -15,6 +15,7 @@ pub mod reading;
 pub mod repair;
 mod request;
 mod route;
+pub mod sealing;
 pub mod sla;
 pub mod tenants;
 
@@ -91,6 +92,8 @@ pub struct Status {
     pub config_version: Option<String>,
     /// Absent unless the node has `policy_keys`.
     pub policy: Option<policy::PolicyStatus>,
+    /// Absent unless the node seals from end to end.
+    pub sealing: Option<sealing::SealingStatus>,
     pub uptime_s: f64,
     pub device: String,
     pub public_key: Option<String>,
@@ -198,6 +201,8 @@ pub struct Counters {
     /// Packets for the overlay that were about to leave the host by another way, since the seal was last made anew.
     #[serde(default)]
     pub seal_drops: u64,
+    #[serde(flatten)]
+    pub sealing: sealing::SealingCounters,
     #[serde(flatten)]
     pub flows: FlowCounters,
     #[serde(flatten)]

@@ -55,6 +55,8 @@ pub struct PolicyStatus {
     pub silent_peers: usize,
     /// The latest format of policies that the daemon reads. Release 0.4.1 does not say, and reads only the first.
     pub newest_format: Option<i64>,
+    /// The node seals from end to end, by its file or its policy.
+    pub seals: bool,
     /// The highest version that any node without a tunnel to this one has said that it holds.
     pub visited_version: Option<u64>,
     /// How many of its tunnels the node's own file lacks.

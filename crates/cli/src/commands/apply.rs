@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use neap_api::control::policy::{Packed, PolicyStatus, hex};
+use neap_api::control::sealing::STRICT_AFTER;
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Request, Status};
 use neap_api::text::Plain;
 use neap_config::policy::Policy;
@@ -141,6 +142,13 @@ fn carry_out(
     }
     let lines: Vec<_> = by_reason.iter().map(|(why, names)| format!("{}: {why}", names.join(", "))).collect();
     ensure!(lines.is_empty(), "the policy is applied, but not confirmed by:{}", indented(&lines));
+    // A node whose file has it seal from its start needs no time, and neither does a new fleet.
+    let was_strict =
+        survey.status.sealing.is_some_and(|it| it.strict) && survey.held.is_none_or(|it| it.sealed);
+    if policy.sealed && !was_strict {
+        say(&format!("waiting {} s, until every node refuses what is not sealed", STRICT_AFTER.as_secs()));
+        daemon.sleep(STRICT_AFTER);
+    }
     Ok(())
 }
 

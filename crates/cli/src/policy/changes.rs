@@ -17,6 +17,11 @@ pub fn between(old: Option<&Policy>, new: &Policy) -> Vec<String> {
         name => format!("revokes {} (id {id})", Plain(name)),
     });
     let mut lines: Vec<_> = ids.chain(keys.map(|key| format!("revokes key {key}"))).collect();
+    if new.sealed != old.is_some_and(|it| it.sealed) {
+        lines.push(
+            if new.sealed { "seals from end to end" } else { "no longer seals from end to end" }.into(),
+        );
+    }
     let Some(old) = old else {
         let networks = new.nodes.values().flat_map(Member::networks).count();
         let (nodes, classes, tenants) = (new.nodes.len(), new.classes.len(), new.tenants.len());

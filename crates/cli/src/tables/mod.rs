@@ -5,6 +5,7 @@ mod flows;
 mod history;
 mod policy;
 mod repair;
+mod sealing;
 mod sla;
 mod tenants;
 
@@ -70,6 +71,7 @@ pub fn status(status: &Status) -> String {
         ["node", &node],
         facts
             .into_iter()
+            .chain(status.sealing.as_ref().map(|it| ("end to end", sealing::state(it))))
             .chain(tenants)
             .chain(slow)
             .chain(relay)
@@ -101,6 +103,7 @@ pub fn status(status: &Status) -> String {
         .flatten()
         .chain(tenants::warnings(&status.tenants))
         .chain(status.policy.iter().flat_map(policy::notes))
+        .chain(status.sealing.iter().flat_map(sealing::notes))
         .chain(conflicts)
         .collect::<Vec<_>>()
         .join("\n");
@@ -311,6 +314,7 @@ pub fn why(why: &Explanation) -> String {
     }
     opening
         .extend(why.forbidden.iter().map(|cause| format!("\nBut the tenants refuse this traffic: {cause}.")));
+    opening.extend(why.sealing.iter().map(|it| format!("\n{}", sealing::session(it))));
     for other in &why.other_announcers {
         let away = other.metric_ms.map_or("unreachable".into(), |ms| format!("{} away", millis(Some(ms))));
         let drained = if other.drained { ", and drained" } else { "" };

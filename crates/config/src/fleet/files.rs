@@ -83,6 +83,18 @@ impl Inventory {
                         write it as [[tenant]], for the whole fleet"
                 .into());
         }
+        if settings.contains_key("sealed") {
+            return Err(
+                "has `sealed` in a config table, but all nodes must seal alike; write it under [policy]"
+                    .into(),
+            );
+        }
+        if signing.is_some_and(|it| it.sealed) && !member.node.revoked {
+            member.node.public_key.as_ref().ok_or(
+                "has no `public_key`, and the fleet seals from end to end; give it one, or set sealed = false under [policy]",
+            )?;
+            settings.insert("sealed".into(), true.into());
+        }
         settings.remove("class");
         let mut in_policy = Table::new();
         if let Some(signing) = signing {

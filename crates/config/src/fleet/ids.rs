@@ -34,6 +34,9 @@ pub struct Ids {
     /// The format of the fleet's last policy, unless that was the first.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub policy_format: Option<Format>,
+    /// The fleet's last policy sealed from end to end.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sealed: bool,
     /// The keys that have signed the fleet's policies, the oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signers: Vec<PastSigner>,
@@ -59,6 +62,7 @@ impl Default for Ids {
             former: BTreeMap::new(),
             strays: BTreeSet::new(),
             policy_format: None,
+            sealed: false,
             signers: Vec::new(),
             policy_dropped: false,
             revoked_keys: BTreeSet::new(),

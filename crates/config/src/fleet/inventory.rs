@@ -142,6 +142,7 @@ impl Source<'_> {
                 Entry { config, addresses, is_revoked: node.revoked, revoked_interfaces }
             });
             let mut body = declared
+                + if signing.sealed { "sealed = true\n" } else { "" }
                 + &self.roster(raw, entries, last, &ids.doors, revoked_keys)?.to_string()
                 + &std::mem::take(&mut table);
             if has_directory {

@@ -10,6 +10,7 @@ use crate::source::{Error, Source, Text};
 /// All that it takes to sign the fleet's policies.
 pub struct Signing {
     pub format: Format,
+    pub sealed: bool,
     key: SigningKey,
     /// The oldest comes first, and the present key last.
     history: Vec<PastSigner>,
@@ -39,7 +40,7 @@ fn add_retired(history: &mut Vec<PastSigner>, key: Signer) {
 }
 
 impl Source<'_> {
-    /// Notes the format in the `ids`, and the inventory's key if it is new. `policy` is the one that was written before.
+    /// Notes the format and `sealed` in the `ids`, and the inventory's key if it is new. `policy` is the one that was written before.
     pub(super) fn signing(
         &self,
         raw: &RawPolicy,
@@ -51,7 +52,15 @@ impl Source<'_> {
             if ids.is_of_a_new_fleet() && !raw.follows_another() { Format::Directory } else { Format::First };
         let format = raw.format.or(policy.map(|it| it.format)).or(ids.policy_format).unwrap_or(usual);
         ids.policy_format = Some(format).filter(|&it| it != Format::First);
-        let history = &mut ids.signers;
+        // Only a word of the operator's ends sealing, and never the loss of a line or a file.
+        let was_sealed = policy.map_or(ids.sealed, |it| it.sealed);
+        ids.sealed = raw.sealed.as_ref().map_or(was_sealed, |it| *it.get_ref());
+        if ids.sealed && format == Format::First {
+            let remedy = "under [policy], set format = 2 or sealed = false";
+            let place = raw.sealed.as_ref().map(|it| it.span().start);
+            return Err(self.error(place, format!("sealing takes a policy of the second format; {remedy}")));
+        }
+        let (sealed, history) = (ids.sealed, &mut ids.signers);
         let load = |field, name: &Text| {
             self.check(field, name, |name| SigningKey::load(&self.file.with_file_name("").join(name.trim())))
         };
@@ -101,7 +110,7 @@ impl Source<'_> {
         let least_version = least_version.max(clock.map_or(0, |it| it.as_secs()));
         let spare = raw.spare_keys.iter().copied().filter(|&spare| history.iter().all(|it| it.key != spare));
         let trusted = std::iter::once(key.signer()).chain(spare).collect();
-        Ok(Signing { format, key, history: history.clone(), trusted, least_version })
+        Ok(Signing { format, sealed, key, history: history.clone(), trusted, least_version })
     }
 }
 

@@ -99,6 +99,7 @@ pub struct RawPolicy {
     pub spare_keys: Vec<Signer>,
     pub version: Option<Spanned<i64>>,
     pub format: Option<Format>,
+    pub sealed: Option<Spanned<bool>>,
     #[serde(default)]
     pub revoked_ids: Vec<Spanned<i64>>,
     #[serde(default)]

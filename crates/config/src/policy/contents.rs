@@ -41,6 +41,8 @@ pub struct Policy {
     pub nodes: BTreeMap<NodeId, Member>,
     /// The second format has one.
     pub directory: Option<Directory>,
+    /// The fleet seals from end to end, by the keys in the directory.
+    pub sealed: bool,
     /// It allows the revoked nodes nothing.
     pub origins: Arc<Origins>,
     pub ranges: Vec<IpNet>,
@@ -95,6 +97,8 @@ struct RawPolicy {
     revoked_prefixes: BTreeMap<Text, Vec<Text>>,
     #[serde(default)]
     lifted: Lifted,
+    #[serde(default)]
+    sealed: bool,
     #[serde(default)]
     ranges: Vec<Text>,
     #[serde(default)]
@@ -262,6 +266,7 @@ impl Source<'_> {
             retired: raw.retired_signers,
             nodes,
             directory,
+            sealed: raw.sealed,
             origins: Arc::new(Origins { revoked, ..self.origins(&raw.may_announce)? }),
             classes: self.signed_classes(&raw.class, Some(&tenants))?,
             tenants,

@@ -1,5 +1,6 @@
 //! One node's protocol state, and the contract with the *caller*: the daemon or the simulator that runs it.
 
+mod bypass;
 mod capacity;
 mod census;
 mod detours;

@@ -68,6 +68,8 @@ pub struct Roles {
     pub stopping: bool,
     /// A digest of the tenants that the node enforces, if it has any. Version 0.3.0 drops this too.
     pub tenants: Option<u64>,
+    /// The node seals from end to end. The number changes when it has lost the keys of its sessions.
+    pub sealing_run: Option<u32>,
 }
 
 /// A Bloom filter of prefixes: it has all that were put in, and seldom another. Single addresses may be many, so they

@@ -250,6 +250,7 @@ impl RecordPart {
     const WAYLESS: u8 = 13;
     const LOST: u8 = 14;
     const DUPLICATE: u8 = 15;
+    const SEALING: u8 = 16;
 
     /// Adds the record's next part.
     pub(crate) fn append(&mut self, part: Self) {
@@ -282,6 +283,7 @@ impl RecordPart {
             has_duplicate,
             stopping,
             tenants,
+            sealing_run,
         }) = self.roles
         {
             out.item(Self::ROLES, |out| {
@@ -295,6 +297,7 @@ impl RecordPart {
                 out.item(Self::LOST, |out| out.extend(lost.into_iter().flat_map(|digest| digest.0)));
             }
             tenants.into_iter().for_each(|digest| out.item(Self::TENANTS, |out| out.u64(digest)));
+            sealing_run.into_iter().for_each(|run| out.item(Self::SEALING, |out| out.u32(run)));
             if wayless > 0 || translated > 0 {
                 out.item(Self::WAYLESS, |out| {
                     [wayless, translated].into_iter().for_each(|it| out.varint(it))
@@ -344,6 +347,8 @@ impl RecordPart {
                 site = Some(text(&mut item)?);
             } else if let (Self::TENANTS, Some(roles)) = (kind, &mut roles) {
                 roles.tenants = Some(item.u64()?);
+            } else if let (Self::SEALING, Some(roles)) = (kind, &mut roles) {
+                roles.sealing_run = Some(item.u32()?);
             } else if let (Self::DRAINED_TUNNELS, Some(roles)) = (kind, &mut roles) {
                 roles.drained_tunnels = item.u8()?;
             } else if let (Self::LOST, Some(roles)) = (kind, &mut roles) {
@@ -353,7 +358,7 @@ impl RecordPart {
             } else if let (Self::DUPLICATE, Some(roles)) = (kind, &mut roles) {
                 roles.has_duplicate = true;
             } else if kind != Self::TENANTS
-                && !(Self::DRAINED_TUNNELS..=Self::DUPLICATE).contains(&kind)
+                && !(Self::DRAINED_TUNNELS..=Self::SEALING).contains(&kind)
                 && unknown.len() + item.0.len() + 3 <= Self::MOST_UNKNOWN
             {
                 unknown.item(kind, |out| out.extend_from_slice(item.0));

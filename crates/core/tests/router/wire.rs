@@ -551,6 +551,7 @@ fn the_longest_messages_fit_a_segment() {
             has_table: true,
             stopping: true,
             tenants: Some(u64::MAX),
+            sealing_run: Some(u32::MAX),
         }),
         site: Some("s".repeat(MAX_NAME)),
         unknown: vec![],

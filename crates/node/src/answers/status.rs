@@ -94,6 +94,7 @@ impl View<'_> {
             version: env!("CARGO_PKG_VERSION").into(),
             config_version: Some(format!("{:08x}", self.cx.config.version)),
             policy: self.policies.status(now, self.peers),
+            sealing: self.sealing.status(self.cx, now),
             uptime_s: (now - self.cx.started).as_secs(),
             device: self.cx.config.device.clone(),
             public_key: self.cx.config.encryption.key.as_ref().map(|key| key.public.to_string()),
@@ -125,6 +126,7 @@ impl View<'_> {
             counters: Counters {
                 data,
                 flows: self.flow_counters(),
+                sealing: self.sealing.counters(),
                 prefix_conflicts,
                 seal_drops: faults.seal_drops,
                 protocol: neap_core::Counters {

@@ -6,12 +6,14 @@ use crate::peers::Peers;
 use crate::policy::Policies;
 use crate::prefixes::Prefixes;
 use crate::records::{Records, Sla};
+use crate::sealing::Sealing;
 
 pub struct View<'a> {
     pub cx: &'a Context,
     pub peers: &'a Peers,
     pub prefixes: &'a Prefixes,
     pub policies: &'a Policies,
+    pub sealing: &'a Sealing,
     pub host: &'a HostView,
     pub records: &'a Records,
     pub sla: &'a Sla,

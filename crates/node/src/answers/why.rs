@@ -259,6 +259,7 @@ impl View<'_> {
                 .zip(self.cx.router.record(dest))
                 .is_some_and(|(it, record)| record.wayless().contains(&it)),
             forbidden: address.and_then(|it| self.tenants_refusal(source, it)),
+            sealing: self.sealing.session(self.cx, now, dest),
             other_announcers: rivals.map(announcer).collect(),
             metric_ms: millis(self.cx.router.metric(dest)),
             host_delay_ms: self.cx.router.host_delay().as_secs() * 1e3,

@@ -13,7 +13,7 @@ use super::peer::sender;
 use super::{Overlay, Peers};
 use crate::context::Context;
 use crate::interface::Output;
-use crate::key_work::{Admitted, KeyWork, KeyWorkDone, Party, Pending, Task};
+use crate::key_work::{Admitted, KeyWork, Party, Pending, Task, Work};
 
 /// So many pieces of work may be out at once. They keep several cores busy for a long turn, and take one about 60 ms.
 const MOST_AT_WORK: usize = 512;
@@ -108,7 +108,7 @@ impl Peers {
             && let Some((party, pending)) = self.handshakes.pop()
         {
             match self.prepare(cx, now, party, pending) {
-                Some(task) => cx.out.push(Output::KeyWork(KeyWork { party, task })),
+                Some(task) => cx.out.push(Output::KeyWork(KeyWork(Work::Tunnel(party, task)))),
                 None => self.handshakes.served(party),
             }
         }
@@ -134,9 +134,9 @@ impl Peers {
         cx: &mut Context,
         now: Time,
         overlay: &impl Overlay,
-        done: KeyWorkDone,
+        party: Party,
+        task: Task,
     ) {
-        let KeyWork { party, task } = done.0;
         let outcome = match task {
             Task::Identify { call, caller, .. } => self.pass_on(cx, now, party, call, caller),
             Task::Step(step) => {

@@ -313,6 +313,7 @@ impl Policies {
                 .collect(),
             silent_peers: self.silent(peers).count(),
             newest_format: Some(Format::Directory.into()),
+            seals: self.config.sealed,
             visited_version: self.visits.newest_told(),
             directed_peers: self.config.directed_peers,
             misfit: self.config.directory_warning(),

@@ -1,6 +1,7 @@
 //! What a daemon that stops leaves with the keeper, so that the next one need not ask for it.
 //!
-//! It holds no secret, and nothing that is used as a next hop. The next daemon runs without it too, but loses the packets that were waiting.
+//! Its only secrets are the keys that open sealed packets, and it has nothing that is used as a next hop.
+//! The next daemon runs without it too, but loses the packets that were waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv6Addr, SocketAddrV6};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::prefix_list;
 use crate::saved::TunnelFaults;
+use crate::sealing::SealingHandover;
 
 /// A peer takes answers to its last two initiations, and makes a new one every 750 ms.
 const CALL_LIFE: Span = Span::millis(700);
@@ -45,6 +47,7 @@ pub struct Handover {
     pub relayed: Vec<(u64, String)>,
     /// Which protected packets are yet to be delivered.
     pub windows: neap_packet::SavedWindows,
+    pub sealing: SealingHandover,
     /// The other nodes' prefixes, if there are many. See [`super::prefix_list`].
     pub prefixes: Option<String>,
     /// When the daemon stopped reading the device.

@@ -39,6 +39,10 @@ struct Inbox {
 }
 
 impl Mailbox for Inbox {
+    fn ring(&self) {
+        self.is_urgent.store(true, Relaxed);
+    }
+
     fn packet(&self, envelope: Envelope, datagram: &[u8], can_wait: bool) -> bool {
         self.is_urgent.fetch_or(!can_wait, Relaxed);
         self.mail.packet(envelope, datagram, can_wait)

@@ -1,0 +1,196 @@
+//! Sealing from end to end: joins the [`Exchange`] of keys to the policy, the records and the routes.
+//!
+//! A node that has a key and a directory answers calls even if it does not seal itself, as others may be told first.
+
+mod needs;
+mod trust;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use neap_api::control::sealing::{SealingCounters, SealingStatus, Session};
+use neap_core::{NodeId, Span, Time};
+use neap_packet::STALE_AFTER;
+use neap_sealing::{Bequest, Done, Exchange, Keyring, Letter, Need, Outgoing, Summary, Trust};
+use serde::{Deserialize, Serialize};
+
+use self::needs::Requirements;
+use self::trust::Keys;
+use crate::context::Context;
+use crate::interface::Output;
+use crate::key_work::{KeyWork, Work};
+
+/// From this attempt on, a handshake's messages also take a path round the usual relays.
+const BYPASS_FROM: u8 = 2;
+
+/// This part's share of a [`Handover`](crate::restart::Handover).
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SealingHandover {
+    strict_from_us: Option<u64>,
+    sessions: Option<Bequest>,
+}
+
+pub struct Sealing {
+    keys: Keys,
+    requirements: Requirements,
+    /// There is none until the node seals or could.
+    exchange: Option<Exchange>,
+    /// What the exchange has been told of `rekey_seconds`.
+    life: Span,
+    seed: u64,
+    /// The messages whose node has no route yet, each with the time at which it is given up.
+    unrouted: VecDeque<(Time, Outgoing)>,
+}
+
+impl Sealing {
+    /// `handover` is there after an orderly restart, even if the last run did not seal.
+    pub fn new(cx: &Context, now: Time, seed: u64, handover: Option<SealingHandover>) -> Self {
+        let mut sealing = Self {
+            keys: Keys::new(cx.config.id),
+            requirements: Requirements::default(),
+            exchange: None,
+            life: Span::ZERO,
+            seed,
+            unrouted: VecDeque::new(),
+        };
+        let is_restart = handover.is_some();
+        let SealingHandover { strict_from_us, sessions } = handover.unwrap_or_default();
+        sealing.requirements.resume(strict_from_us.map(Time));
+        sealing.requirements.set_own(now, cx.config.sealed, is_restart);
+        sessions.into_iter().for_each(|it| sealing.start(cx, now).inherit(now, it));
+        sealing.reconfigure(cx, now);
+        sealing
+    }
+
+    fn start(&mut self, cx: &Context, now: Time) -> &mut Exchange {
+        self.exchange.get_or_insert_with(|| {
+            for (node, record) in cx.router.records() {
+                self.requirements.hear(now, node, record.roles.is_some_and(|it| it.sealing_run.is_some()));
+            }
+            Exchange::new(cx.config.id, self.seed, cx.plane.bell())
+        })
+    }
+
+    pub fn reconfigure(&mut self, cx: &Context, now: Time) {
+        let config = &cx.config;
+        self.requirements.set_own(now, config.sealed, !cx.routed.is_empty());
+        let has_new_keys = self.keys.follow(now, config);
+        if config.sealed || config.directory().is_some() && config.encryption.key.is_some() {
+            self.start(cx, now);
+        }
+        if let Some(exchange) = &mut self.exchange
+            && (std::mem::replace(&mut self.life, config.encryption.rekey) != self.life || has_new_keys)
+        {
+            exchange.follow(now, &self.keys, self.keys.listed(), self.life);
+        }
+    }
+
+    /// For this node's record, if it seals.
+    pub fn run(&self) -> Option<u32> {
+        self.requirements.strict_from().and(self.exchange.as_ref()).map(Exchange::run)
+    }
+
+    pub fn record_changed(&mut self, cx: &Context, now: Time, node: NodeId) {
+        let (Some(exchange), Some(record)) = (&mut self.exchange, cx.router.record(node)) else { return };
+        let run = record.roles.and_then(|it| it.sealing_run);
+        self.requirements.hear(now, node, run.is_some());
+        run.into_iter().for_each(|run| exchange.hear_of_run(now, node, run));
+    }
+
+    pub fn finish(&mut self, now: Time, done: Done) {
+        self.exchange.as_mut().expect("only an exchange gives out work").finish(now, done);
+    }
+
+    pub fn deadline(&self) -> Time {
+        let others = self.keys.deadline().min(self.requirements.deadline());
+        self.exchange.as_ref().map_or(Time::NEVER, |it| it.deadline().min(others))
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, now: Time) {
+        if now >= self.keys.deadline() {
+            self.reconfigure(cx, now);
+        }
+        let Some(exchange) = &mut self.exchange else { return };
+        let round_trip = |node| Span(2 * u64::from(cx.router.metric(node).without_last_resorts().0.0));
+        let wall_us = cx.wall.as_microsecond().try_into().unwrap_or(0);
+        for work in exchange.advance((now, wall_us), &self.keys, round_trip) {
+            cx.out.push(Output::KeyWork(KeyWork(Work::Sealing(work))));
+        }
+    }
+
+    /// The keyring, if it has changed.
+    pub fn take_keyring(&mut self, now: Time) -> Option<Arc<Keyring>> {
+        let exchange = self.exchange.as_mut()?;
+        self.requirements.take_needs(now).into_iter().for_each(|needs| exchange.set_needs(needs));
+        exchange.take_keyring()
+    }
+
+    /// Call this once the keyring is published, as the answer to a message may be a packet that needs it.
+    pub fn send(&mut self, cx: &mut Context, now: Time) {
+        let Some(exchange) = &mut self.exchange else { return };
+        self.unrouted.extend(exchange.take_outgoing().into_iter().map(|it| (now + STALE_AFTER, it)));
+        let mut letters = Vec::new();
+        self.unrouted.retain_mut(|(until, Outgoing { dest, attempt, bytes })| {
+            let (dest, is_routed) = (*dest, cx.routed.contains(dest));
+            if is_routed {
+                let turn = attempt.checked_sub(BYPASS_FROM);
+                let bypass = turn.and_then(|turn| cx.router.bypass(now, dest, turn.into()));
+                letters.extend(bypass.map(|links| Letter { dest, links, bytes: bytes.clone() }));
+                letters.push(Letter { dest, links: Vec::new(), bytes: std::mem::take(bytes) });
+            }
+            !is_routed && now < *until
+        });
+        if !letters.is_empty() {
+            exchange.send(letters);
+            cx.plane.wake_forwarding();
+        }
+    }
+
+    /// This run opens nothing from now on.
+    pub fn hand_over(&self) -> SealingHandover {
+        SealingHandover {
+            strict_from_us: self.requirements.strict_from().map(|it| it.0),
+            sessions: self.exchange.as_ref().map(Exchange::bequeath),
+        }
+    }
+}
+
+/// What it says of itself.
+impl Sealing {
+    pub fn status(&self, cx: &Context, now: Time) -> Option<SealingStatus> {
+        let strict = now >= self.requirements.strict_from()?;
+        let summaries = Vec::from_iter(self.exchange.as_ref()?.summaries(now));
+        let unanswered =
+            summaries.iter().filter(|it| it.1 == Summary::Unanswered && cx.routed.contains(&it.0));
+        Some(SealingStatus {
+            strict,
+            by_file: cx.config.is_sealed_by_file,
+            sessions: summaries.iter().filter(|it| matches!(it.1, Summary::Agreed { .. })).count(),
+            unanswered: unanswered.map(|it| cx.name(it.0)).collect(),
+            problem: self.keys.problem().map(String::from),
+        })
+    }
+
+    /// Gives nothing if packets for the node are not sealed.
+    pub fn session(&self, cx: &Context, now: Time, node: NodeId) -> Option<Session> {
+        let is_sealed = node != cx.config.id && self.requirements.for_node(now, node) != Need::Plain;
+        let stranger = self.keys.keys_of(node).is_empty().then_some("the directory has no key for that node");
+        Some(
+            match (
+                self.exchange.as_ref().filter(|_| is_sealed)?.summary(now, node),
+                self.keys.problem().or(stranger),
+            ) {
+                (Summary::Agreed { since }, _) => Session::Agreed { age_s: (now - since).as_secs() },
+                (_, Some(why)) => Session::Impossible { why: why.into() },
+                (Summary::Unanswered, None) => Session::Unanswered,
+                (Summary::Idle, None) => Session::Idle,
+            },
+        )
+    }
+
+    pub fn counters(&self) -> SealingCounters {
+        let counts = self.exchange.as_ref().map(Exchange::counts).unwrap_or_default();
+        SealingCounters { sealing_handshakes: counts.handshakes, forged_handshakes: counts.forged }
+    }
+}
