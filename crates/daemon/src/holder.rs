@@ -1,12 +1,13 @@
 //! The holder, `neap guard --hold`: a small process that keeps the seal in the kernel by keeping its [`Deed`] open.
 //!
 //! As a service it also leaves the deed with systemd, so the seal outlasts its own restart. Where no holder answers,
-//! `neap guard` and the daemon start one, which outlives them. Only `neap lift` makes a holder exit.
+//! `neap guard` and the daemon start one, which outlives them. Only `neap lift` makes a holder exit. While neither of them
+//! runs, it tells the seal of the host's new LANs.
 
-use std::fs::File;
 use std::io::{self, Read};
 use std::net::UdpSocket;
 use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -30,9 +31,8 @@ pub fn hold() -> anyhow::Result<()> {
     nix::sys::prctl::set_name(c"neap-guard")?;
     let mut files = descriptors::inherited()?;
     files.extend([io::stdin().as_fd().try_clone_to_owned()?, io::stdout().as_fd().try_clone_to_owned()?]);
-    let inherited = Deed::find(files);
-    let deed =
-        inherited.as_ref().map_or_else(|| Deed::claim(), Ok).context("cannot own the nftables table")?;
+    let inherited = Deed::find(files).map(|it| &*Box::leak(it.into()));
+    let deed = inherited.map_or_else(Deed::claim, Ok).context("cannot own the nftables table")?;
     if let Ok(socket) = env::var("NOTIFY_SOCKET") {
         // What has come from the manager is in its store already.
         let mut new = deed.files().into_iter().filter(|_| inherited.is_none());
@@ -42,34 +42,45 @@ pub fn hold() -> anyhow::Result<()> {
             .context("cannot reach the service manager")?;
     }
     let _ = keeper::leave_file_systems();
-    Ok(deed.hold()?)
+    let follow = move |until| {
+        while neap_host::follow_lans(deed, &until).is_err() {
+            thread::sleep(keeper::RESTART_AFTER);
+        }
+    };
+    Ok(deed.hold(|until| _ = thread::Builder::new().spawn(move || follow(until)))?)
 }
 
 /// A holder, as the process that has found or started it knows it.
-pub enum Holder {
-    /// The pipe ends with it.
-    Found(File),
-    Started(Child),
+pub struct Holder {
+    line: UnixStream,
+    process: Option<Child>,
 }
 
 impl Holder {
     /// Starts one if there is a table and none answers. Without a table there is nothing to hold, and the seal says why.
     pub fn ensure() -> io::Result<Option<Self>> {
         let Ok(deed) = Deed::claim() else { return Ok(None) };
-        if let Some(pipe) = deed.find_holder() {
-            return Ok(Some(Self::Found(pipe.into())));
+        if let Some(line) = deed.find_holder() {
+            return Ok(Some(Self { line, process: None }));
         }
         let [socket, door] = deed.files().map(|it| it.try_clone_to_owned());
         let mut command = Command::new("/proc/self/exe");
         command.arg0("neap").args(["guard", "--hold"]).env_remove("NOTIFY_SOCKET").process_group(0);
-        command.stdin(door?).stdout(socket?).stderr(Stdio::null()).spawn().map(|it| Some(Self::Started(it)))
+        let line = deed.await_holder()?;
+        let process = command.stdin(door?).stdout(socket?).stderr(Stdio::null()).spawn()?;
+        Ok(Some(Self { line, process: Some(process) }))
     }
 
     /// Waits for its end, and says whether it was able to run.
-    fn outlive(self) -> bool {
-        match self {
-            Self::Found(mut pipe) => pipe.read(&mut [0]).is_ok(),
-            Self::Started(mut process) => process.wait().is_ok_and(|it| it.code().is_none()),
+    fn outlive(mut self) -> bool {
+        match self.process {
+            Some(mut process) => {
+                // Files count against the user's limit for as long as they wait on a line.
+                let _ = self.line.set_read_timeout(Some(RETRY_AFTER));
+                let _ = self.line.read_exact(&mut [0; 2]);
+                process.wait().is_ok_and(|it| it.code().is_none())
+            }
+            None => self.line.read(&mut [0]).is_ok(),
         }
     }
 }

@@ -19,6 +19,7 @@ use std::thread;
 use std::time::Duration;
 
 use neap_core::Span;
+use neap_io::socket::Device;
 use neap_packet::STALE_AFTER;
 use neap_sys::{self as sys, descriptors};
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
@@ -86,7 +87,7 @@ fn is_trusted(stream: &UnixStream) -> bool {
 /// What a keeper has held for this daemon.
 #[derive(Default)]
 pub struct Kept {
-    pub device: Option<OwnedFd>,
+    pub device: Option<Device>,
     pub inheritance: Option<Inheritance>,
     pub attachments: Option<OwnedFd>,
 }
@@ -111,7 +112,7 @@ fn take_from(name: &str) -> Option<Kept> {
     let notes = [(); 2].map(|()| descriptors::receive(keeper.as_fd()));
     let attachments = descriptors::receive(keeper.as_fd()).ok();
     let _ = keeper.read(&mut [0]);
-    Some(Kept { device: Some(device), inheritance: Inheritance::read(notes).ok(), attachments })
+    Some(Kept { device: Some(device.into()), inheritance: Inheritance::read(notes).ok(), attachments })
 }
 
 /// Starts a keeper, and a thread that starts another whenever there is none.

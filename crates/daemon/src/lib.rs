@@ -22,6 +22,7 @@ mod run;
 mod server;
 mod state;
 mod stop;
+mod swap;
 mod sweep;
 mod waiting;
 
@@ -29,3 +30,4 @@ pub use holder::{hold, lift};
 pub use keeper::keep;
 pub use kernel::{guard, refit_guards};
 pub use run::run;
+pub use swap::lock_memory;

@@ -36,6 +36,10 @@ enum Command {
 }
 
 fn execute(command: Command) -> anyhow::Result<()> {
+    if let Command::Operator(_) = command {
+        // Several of these read or make a key. Most users may lock no memory, and the commands must work for them too.
+        let _ = neap::lock_memory();
+    }
     match command {
         Command::Run(file) => neap::run(&file.config).inspect_err(|_| _ = neap::refit_guards(&file.config)),
         Command::Guard { hold: true, .. } => neap::hold(),

@@ -4,6 +4,7 @@
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 use std::{io, panic, process, thread};
 
 use anyhow::Context;
@@ -24,6 +25,9 @@ use crate::server::{self, Claim, Daemon};
 use crate::state::Store;
 use crate::sweep;
 
+/// A device that stays busy for longer is another program's.
+const LET_GO_WITHIN: Duration = Duration::from_secs(10);
+
 /// Runs the daemon until SIGTERM or SIGINT. It takes over the process: its signals, its log and its panics.
 pub fn run(file: &Path) -> anyhow::Result<()> {
     (kernel::signals() | crate::stop::signals()).thread_block()?;
@@ -42,6 +46,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     }));
 
     let _log = crate::log::start();
+    crate::swap::protect(&own);
     let Some(settings) = crate::waiting::settings(own)? else { return Ok(()) };
     let config = settings.in_force.clone();
     let (_claim, listener) = control_socket(&config)?.unzip();
@@ -51,17 +56,15 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let change_log = config.change_log.as_deref().map_or(Ok(None), |path| change_log(path, &config))?;
     let notes = Arc::new(keeper::Notes::new().context("cannot make a file in memory; allow memfd_create")?);
     crate::holder::maintain()?;
-    let keeper::Kept { device: kept, inheritance, attachments } = keeper::take_over().unwrap_or_default();
+    let (device, keeper::Kept { device: kept, inheritance, attachments }) = take_device(&config.device)
+        .with_context(|| {
+            format!(
+                "cannot make the TUN device {}; that needs CAP_NET_ADMIN, /dev/net/tun and a free name",
+                config.device
+            )
+        })?;
     let attachments = attachments.map_or_else(Attachments::new, |file| Ok(file.into()))?;
     let attachments_file = attachments.as_fd().try_clone_to_owned()?;
-    kernel::rename_former_device(&config.device)?;
-    let mut kept = kept.map(Device::from);
-    let device = Device::create(&config.device, &mut kept).with_context(|| {
-        format!(
-            "cannot make the TUN device {}; that needs CAP_NET_ADMIN, /dev/net/tun and a free name",
-            config.device
-        )
-    })?;
     tracing::info!("{} (id {}) is starting on {}", Plain(&config.name), config.id, config.device);
 
     config.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
@@ -118,6 +121,24 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     spawn("kernel", &inbox, move |_| kernel_thread.run(take_over, &shared))?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon, &plane)?))?;
     control.run()
+}
+
+/// Gives the TUN device, and what else the last run has left. That has a device only if it could not be given this name.
+///
+/// No other daemon runs, so whoever has the device open is a keeper. That may be too short of time to answer, or be exiting:
+/// it then answers no more, but its close of the device waits for the kernel's routing lock.
+fn take_device(name: &str) -> io::Result<(Device, keeper::Kept)> {
+    let began = Instant::now();
+    loop {
+        let mut kept = keeper::take_over().unwrap_or_default();
+        kernel::rename_former_device(name)?;
+        match Device::create(name, &mut kept.device) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy && began.elapsed() < LET_GO_WITHIN => {
+                thread::sleep(began.elapsed() / 8)
+            }
+            device => return Ok((device?, kept)),
+        }
+    }
 }
 
 fn reason_against_kernel_relay(config: &Config) -> Option<&'static str> {

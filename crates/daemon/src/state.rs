@@ -249,6 +249,10 @@ mod tests {
             let (mut state, mut old) = (loaded(text), serde_json::from_str::<Value>(text).unwrap());
             state.follow_guards(&[]);
             old.as_object_mut().unwrap().retain(|key, _| !["version", "id", "run"].contains(&key.as_str()));
+            // Other parts of the file still have keys of these names.
+            if let Some(Value::Object(ways)) = old.get_mut("own_ways") {
+                ways.retain(|key, _| !["addresses", "lans"].contains(&key.as_str()));
+            }
             assert!(is_within(&old, &serde_json::to_value(&state).unwrap()), "{text}\n{state:?}");
         }
     }

@@ -61,3 +61,4 @@ pub use netlink::Netlink;
 pub use nftables::Deed;
 pub use reconciler::Reconciler;
 pub use redirects::redirects;
+pub use seal::follow_lans;

@@ -44,13 +44,6 @@ pub struct OwnWays {
     pub direct_uplinks: BTreeSet<String>,
     /// The gateways of the default routes, each with its interface.
     pub gateways: BTreeSet<(String, IpAddr)>,
-    /// The host's IPv4 addresses.
-    pub addresses: BTreeSet<IpAddr>,
-    /// The networks of those addresses, each with its interface, even if that is down.
-    pub lans: BTreeSet<(IpNet, String)>,
-    /// The interfaces that have neighbours. They are not saved, as containers make and delete them all the time.
-    #[serde(skip)]
-    pub ports: BTreeSet<String>,
     /// The interfaces by which anything may leave: peers' tunnels, and those in a VRF.
     pub exempt: BTreeSet<String>,
 }
@@ -61,8 +54,6 @@ impl OwnWays {
         self.uplinks.extend(more.uplinks.iter().cloned());
         self.direct_uplinks.extend(more.direct_uplinks.iter().cloned());
         self.gateways.extend(more.gateways.iter().cloned());
-        self.addresses.extend(&more.addresses);
-        self.lans.extend(more.lans.iter().cloned());
         self.exempt.retain(|it| !more.uplinks.contains(it));
         self.exempt.extend(more.exempt.iter().cloned());
     }

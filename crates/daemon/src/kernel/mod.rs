@@ -171,6 +171,7 @@ impl KernelThread {
     fn adopt_file(&mut self, reconciler: &mut Reconciler, plane: &Plane) -> anyhow::Result<Vec<String>> {
         let settings = self.settings.with_file(Config::load(&self.file)?);
         let (new, file) = (settings.in_force.clone(), self.file.display());
+        crate::swap::protect(&new);
         let changes = new.changes_from(reconciler.config()).map_err(|why| anyhow!("{file}: {why}"))?;
         plane.listen(&new)?;
         let file = file.to_string();

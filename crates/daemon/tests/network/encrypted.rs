@@ -1,5 +1,6 @@
 //! Peers with `endpoint` and `public_key`, and tunnels that drop large packets.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
@@ -311,4 +312,24 @@ fn an_encrypted_path_that_starts_to_drop_large_packets_is_crossed_in_pieces_unti
         world.run(1, "ping -c1 -W10 -s1292 10.9.0.3");
         world.peers(1)[0].size_limit.is_none()
     });
+}
+
+#[test]
+fn a_daemon_with_a_key_locks_all_that_it_writes_to_unless_a_limit_would_fail_it_later() {
+    let mut world = World::pair("");
+    let are_locked = |world: &World| {
+        let maps = fs::read_to_string(format!("/proc/{}/smaps", world.thread(1, "neap"))).unwrap();
+        // The kernel does not lock its own mappings, which it marks as not to be expanded, and never swaps those.
+        let flags = maps.lines().filter(|it| it.starts_with("VmFlags") && it.contains(" wr"));
+        BTreeSet::from_iter(flags.filter(|it| !it.contains(" de")).map(|it| it.contains(" lo")))
+    };
+    if neap_sandbox::is_real_root() {
+        assert_eq!(are_locked(&world), [true].into());
+    }
+    world.crash(1);
+    let limited = r#"ulimit -l 1024 && exec setpriv --bounding-set -ipc_lock "$@""#;
+    fs::write(world.path(1, "prelude"), limited).unwrap();
+    world.start(1);
+    world.until_pinged(1, 2);
+    assert_eq!(are_locked(&world), [false].into());
 }

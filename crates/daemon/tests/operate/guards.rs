@@ -38,7 +38,7 @@ impl World {
         self.until("it is saved", || self.read(node, "state/state.json").contains(text));
     }
 
-    fn answers(&self, node: usize, address: &str) -> bool {
+    pub fn answers(&self, node: usize, address: &str) -> bool {
         self.attempt(node, &format!("ping -c1 -W0.3 {address}")).is_ok()
     }
 

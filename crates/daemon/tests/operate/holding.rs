@@ -65,6 +65,24 @@ fn the_seal_lasts_while_the_daemon_or_a_holder_lives_and_one_holder_serves_every
     assert!(is_sealed(&world));
 }
 
+/// A container's network puts such a filter there, and no filter behind it ever runs.
+#[test]
+fn the_seal_holds_through_a_flush_behind_an_egress_filter_that_accepts_all() {
+    let _together = together();
+    let mut world = gateways(2, "");
+    let wire = Wire::tap(&world, 1);
+    world.stop(1);
+    world.forget_as_at_a_boot(1);
+    let accepting = "tc filter add dev uplink egress pref 1 bpf da bytecode '1,6 0 0 0'";
+    world.run(1, &format!("tc qdisc add dev uplink clsact && {accepting}"));
+    world.start(1);
+    world.converge();
+    world.neap(1, "reload");
+    world.pause(1);
+    world.run(1, "nft flush ruleset; for v in -4 -6; do ip $v route flush proto 78; done");
+    assert_eq!(wire.carries(&world, 1, &[NODE_2[0], NODE_2[1], "20.0.0.1"]), [false, false, true]);
+}
+
 #[test]
 fn the_holder_lends_nothing_without_the_password_and_keeps_no_strangers_file() {
     let _together = together();

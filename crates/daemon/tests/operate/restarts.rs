@@ -249,6 +249,22 @@ fn keepers(world: &World, node: usize) -> Vec<Pid> {
 }
 
 #[test]
+fn a_start_waits_for_a_keeper_that_has_the_device_and_does_not_answer() {
+    let _together = crate::together();
+    let mut world = World::chain(2);
+    let keeper = keepers(&world, 1)[0];
+    world.crash(1);
+    kill(keeper, Signal::SIGSTOP).unwrap();
+    world.start(1);
+    // Each call of the daemon's stays in the keeper's queue, so a second one shows that it has given the first up.
+    let calls = |world: &World| world.run(1, "ss -Hxl 'src @neap/keeper' | awk '{ print $3 }'");
+    world.until("it has called again", || calls(&world).trim().parse().is_ok_and(|it: u32| it >= 2));
+    kill(keeper, Signal::SIGKILL).unwrap();
+    world.converge();
+    world.ping(1, 2);
+}
+
+#[test]
 fn the_keeper_outlasts_sighup_and_is_replaced_if_it_is_killed() {
     let _alone = alone();
     let world = World::chain(2);

@@ -67,14 +67,20 @@ fn reaches_proxy_arp(table: &str, theirs: &str, addresses: &[&str]) -> bool {
     sh(&wire.far_end, "ip address add 10.9.0.2 dev world; ip route add default dev world");
     world.neap(1, "reload");
     world.crash(1);
+    world.run(1, "ip rule flush protocol 78");
     addresses.iter().any(|address| {
         world.run(1, &format!("ip -4 address flush dev uplink && ip address add {address} dev uplink"));
         world.run(1, "ip route replace 192.0.2.0/24 dev uplink");
         let socket = bound_to(&world, "uplink");
-        let carried = wire
-            .carries_from(&world, &["10.9.0.2", "192.0.2.2"], |to| _ = socket.send_to(b"secret", (to, 9)));
-        assert!(carried[1], "the LAN is refused");
-        carried[0]
+        // The first is sent at once, and the others until the holder has passed the new LAN on.
+        let mut has_leaked = false;
+        world.until("the LAN is reached", || {
+            let send = |to: &str| _ = socket.send_to(b"secret", (to, 9));
+            let carried = wire.carries_from(&world, &["10.9.0.2", "192.0.2.2"], send);
+            has_leaked |= carried[0];
+            carried[1]
+        });
+        has_leaked
     })
 }
 
@@ -83,16 +89,7 @@ fn a_bound_socket_reaches_no_router_with_proxy_arp_from_a_new_address() {
     let addresses = ["192.0.2.11/24", "198.51.100.1/24", "10.70.1.1/24"];
     assert!(!reaches_proxy_arp("", "", &addresses));
     assert!(!reaches_proxy_arp("", NETWORKS, &addresses));
-    assert!(!reaches_proxy_arp("table = 78", NETWORKS, &addresses[..2]));
-}
-
-#[test]
-#[should_panic(expected = "known issue: the operator's rule leaves no trace of a refusal")]
-fn nor_from_one_inside_a_prefix_with_a_table_of_the_operators() {
-    assert!(
-        !reaches_proxy_arp("table = 78", NETWORKS, &["10.70.1.1/24"]),
-        "known issue: the operator's rule leaves no trace of a refusal"
-    );
+    assert!(!reaches_proxy_arp("table = 78", NETWORKS, &addresses));
 }
 
 #[test]
@@ -115,6 +112,27 @@ fn nor_by_a_new_port_of_an_exits_client() {
         server.recv(&mut heard).is_ok()
     });
     assert!(heard.starts_with(b"10.61.0.9"), "{}", String::from_utf8_lossy(&heard));
+}
+
+#[test]
+fn a_container_that_comes_while_no_daemon_runs_is_reached_until_its_route_goes() {
+    let _together = together();
+    let mut world = gateways(2, "announce_via_default = ['10.61.0.0/16']");
+    world.until("it is routed", || world.way(1, "10.61.7.7") == "overlay");
+    world.neap(1, "reload");
+    world.crash(1);
+    let container = guest(&world, 1);
+    sh(&container, "ip address add 10.61.7.7 dev eth0");
+    world.run(1, "ip route add 10.61.7.7 dev inner");
+    world.until("it is reached", || world.answers(1, "10.61.7.7"));
+    // The guard writes the table afresh, and the holder then goes on following.
+    world.guard(1);
+    world.run(1, "ip route add 10.61.7.8 dev inner");
+    sh(&container, "ip address add 10.61.7.8 dev eth0");
+    world.until("so is the next", || world.answers(1, "10.61.7.8"));
+    world.run(1, "ip route delete 10.61.7.8");
+    world.way_once_dead(1, "10.61.7.8");
+    world.until("its address is sealed again", || !world.answers(1, "-I inner 10.61.7.8"));
 }
 
 #[test]

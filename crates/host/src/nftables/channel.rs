@@ -1,14 +1,17 @@
 //! Requests to nftables over a netlink socket, and the kernel's messages in return.
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-use netfilter_core::{NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_REQUEST, NetlinkMessage, NlasIterator};
-use netlink_packet_netfilter::nftables::NfTablesMessage as Request;
+use netfilter_core::{
+    NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NlasIterator,
+};
+use netlink_packet_netfilter::nftables::{NfTablesMessage as Request, SetAttribute, SetMessage};
 use netlink_packet_netfilter::none::ControlMessage;
 use netlink_packet_netfilter::{
     NetfilterHeader, NetfilterMessage, NetfilterMessageInner, NetfilterProtoFamily,
 };
+use netlink_sys::Socket;
 use nix::errno::Errno;
 use nix::sys::socket::{MsgFlags, getsockopt, recv, send, sockopt};
 
@@ -69,6 +72,12 @@ pub fn read(socket: BorrowedFd<'_>, mut each: impl FnMut(&Frame)) -> io::Result<
             Err(error) => return Err(error.into()),
         }
     }
+}
+
+pub fn sets_of(table: &str) -> io::Result<Vec<String>> {
+    let (socket, mut sets) = (Socket::new(libc::NETLINK_NETFILTER)?, Vec::new());
+    let request = Request::GetSet(SetMessage { attributes: vec![SetAttribute::Table(table.into())] });
+    ask(socket.as_fd(), &encode(request, NLM_F_DUMP), |it| sets.extend(it.text(2))).map(|()| sets)
 }
 
 pub fn encode(inner: impl Into<NetfilterMessageInner>, flags: u16) -> Vec<u8> {

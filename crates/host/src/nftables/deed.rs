@@ -7,7 +7,7 @@
 //! those who may change the firewall can read them. The name is bound before the table is made and the two sockets always
 //! travel together, so nobody else can have that name while the table stands.
 
-use std::io;
+use std::io::{self, PipeReader};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
@@ -26,6 +26,7 @@ use nix::sys::socket::{NetlinkAddr, getsockname, setsockopt, sockopt};
 use socket2::{SockFilter, SockRef};
 
 use super::channel::{self, encode};
+use super::set::Set;
 use super::table::{self, NAME};
 
 /// A transaction must fit the socket's buffer. This is enough for some 400,000 ranges.
@@ -79,16 +80,22 @@ impl Secret {
         Ok(door)
     }
 
-    /// Gives the table's socket, the door, and a pipe that ends with the holder.
-    fn call(self) -> io::Result<[OwnedFd; 3]> {
+    /// Gives a line to the holder, even if that has yet to start. Each side keeps it open for as long as it runs.
+    fn knock(self) -> io::Result<UnixStream> {
         let (caller, (ours, theirs)) = (UnixDatagram::unbound()?, UnixStream::pair()?);
         caller.set_write_timeout(Some(ANSWER_WITHIN))?;
-        ours.set_read_timeout(Some(ANSWER_WITHIN))?;
         caller.connect_addr(&self.address()?)?;
-        descriptors::send_with(caller.as_fd(), &self.password, theirs.as_fd())?;
-        drop(theirs);
+        descriptors::send_with(caller.as_fd(), &self.password, theirs.as_fd()).map(|()| ours)
+    }
+
+    /// Gives the table's socket, the door, and the line.
+    fn call(self) -> io::Result<(OwnedFd, OwnedFd, UnixStream)> {
+        let ours = self.knock()?;
+        ours.set_read_timeout(Some(ANSWER_WITHIN))?;
         let next = || descriptors::receive(ours.as_fd());
-        Ok([next()?, next()?, next()?])
+        let (socket, door) = (next()?, next()?);
+        ours.set_read_timeout(None)?;
+        Ok((socket, door, ours))
     }
 }
 
@@ -96,6 +103,8 @@ pub struct Deed {
     socket: OwnedFd,
     door: UnixDatagram,
     secret: Secret,
+    /// It keeps the holder from changing the table while this process may.
+    _line: Option<UnixStream>,
     /// This process has made the table, and has yet to start its first holder.
     is_new: AtomicBool,
 }
@@ -120,8 +129,8 @@ impl Deed {
     pub fn borrow() -> io::Result<Option<Self>> {
         let Some(secret) = Secret::read() else { return Ok(None) };
         match secret.call() {
-            Ok([socket, door, _]) => {
-                Ok(Some(Self { socket, door: door.into(), secret, is_new: false.into() }))
+            Ok((socket, door, line)) => {
+                Ok(Some(Self { socket, door: door.into(), secret, _line: Some(line), is_new: false.into() }))
             }
             Err(_) if Secret::read().is_none() => Ok(None),
             Err(_) => {
@@ -140,7 +149,7 @@ impl Deed {
             it.local_addr().is_ok_and(|it| it.as_abstract_name() == name.as_abstract_name())
         };
         let door = others.into_iter().map(UnixDatagram::from).find(is_door)?;
-        Some(Self { socket: netlink.pop()?, door, secret, is_new: false.into() })
+        Some(Self { socket: netlink.pop()?, door, secret, _line: None, is_new: false.into() })
     }
 
     fn create() -> io::Result<Self> {
@@ -153,7 +162,7 @@ impl Deed {
         setsockopt(&socket, sockopt::SndBufForce, &SEND_BUFFER)
             .or_else(|_| setsockopt(&socket, sockopt::SndBuf, &SEND_BUFFER))?;
         let (socket, door) = (socket.as_fd().try_clone_to_owned()?, secret.bind()?);
-        let deed = Self { socket, door, secret, is_new: true.into() };
+        let deed = Self { socket, door, secret, _line: None, is_new: true.into() };
         channel::commit(deed.socket(), deed.renewal()).map_err(|error| {
             let is_old = error.raw_os_error() == Some(libc::EINVAL);
             if is_old { io::Error::other("that needs Linux 5.13 or later") } else { error }
@@ -182,27 +191,48 @@ impl Deed {
         vec![any, table::deletion(NAME), Request::NewTable(TableMessage { attributes })]
     }
 
-    /// Gives a pipe that ends with the holder, if one answers.
-    pub fn find_holder(&self) -> Option<OwnedFd> {
+    /// Gives each of the table's sets whose name ends in this one's the same members.
+    pub(crate) fn refill(&self, like: &Set) -> io::Result<()> {
+        let names = channel::sets_of(NAME)?.into_iter().filter(|it| it.ends_with(&like.name));
+        let requests = names.flat_map(|name| table::refilling(&like.renamed(name)));
+        channel::commit(self.socket(), requests.collect()).map(drop)
+    }
+
+    /// Gives a line that ends with the holder, if one answers.
+    pub fn find_holder(&self) -> Option<UnixStream> {
         let is_new = self.is_new.swap(false, Ordering::Relaxed);
-        (!is_new).then(|| self.secret.call())?.ok().map(|[.., pipe]| pipe)
+        (!is_new).then(|| self.secret.call())?.ok().map(|(.., line)| line)
+    }
+
+    /// Gives a line that will end with the holder that is about to be started.
+    pub fn await_holder(&self) -> io::Result<UnixStream> {
+        self.secret.knock()
     }
 
     /// Answers at the door until the deed is given up. Several processes may do so at once.
-    pub fn hold(&self) -> io::Result<()> {
-        let (lifeline, _our_end) = io::pipe()?;
+    ///
+    /// Whenever no borrower is left, `stand_in` is given a pipe that ends as the next one comes. It must not block.
+    pub fn hold(&self, stand_in: impl Fn(PipeReader)) -> io::Result<()> {
+        let (mut lines, mut alone) = (Vec::<OwnedFd>::new(), None);
         self.door.set_nonblocking(true)?;
         loop {
-            let mut door = [PollFd::new(self.door.as_fd(), PollFlags::POLLIN)];
-            if poll(&mut door, PollTimeout::NONE).is_ok()
-                && door[0].revents().is_some_and(|it| it.contains(PollFlags::POLLHUP))
-            {
+            while let Ok(line) = descriptors::receive_with(self.door.as_fd(), &self.secret.password) {
+                alone = None;
+                let _ = self.files().into_iter().try_for_each(|file| descriptors::send(line.as_fd(), file));
+                lines.push(line);
+            }
+            if lines.is_empty() && alone.is_none() {
+                alone = io::pipe().map(|(reader, writer)| (stand_in(reader), writer)).ok();
+            }
+            let files = [self.door.as_fd()].into_iter().chain(lines.iter().map(AsFd::as_fd));
+            let mut files = Vec::from_iter(files.map(|it| PollFd::new(it, PollFlags::POLLIN)));
+            let _ = poll(&mut files, PollTimeout::NONE);
+            let has_ended = |it: PollFd| it.revents().is_some_and(|it| it.contains(PollFlags::POLLHUP));
+            let mut ended = Vec::from_iter(files.into_iter().map(has_ended)).into_iter();
+            if ended.next() == Some(true) {
                 return Ok(());
             }
-            if let Ok(caller) = descriptors::receive_with(self.door.as_fd(), &self.secret.password) {
-                let mut files = self.files().into_iter().chain([lifeline.as_fd()]);
-                let _ = files.try_for_each(|file| descriptors::send(caller.as_fd(), file));
-            }
+            lines.retain(|_| ended.next() == Some(false));
         }
     }
 

@@ -6,12 +6,11 @@ use std::os::fd::{AsFd, BorrowedFd};
 use netfilter_core::{NLM_F_ACK, NLM_F_DUMP};
 use netlink_packet_netfilter::NetfilterProtoFamily;
 use netlink_packet_netfilter::nftables::{
-    ChainMessage, GenMessage, NfTablesMessage as Request, RuleAttribute, RuleMessage, SetAttribute,
-    SetMessage,
+    ChainMessage, GenMessage, NfTablesMessage as Request, RuleAttribute, RuleMessage,
 };
 use netlink_sys::{Socket, SocketAddr};
 
-use super::channel::{self, Frame, encode, encode_for};
+use super::channel::{self, Frame, encode, encode_for, sets_of};
 use super::deed::Deed;
 use super::table::{self, Counts, NAME, Names, Table};
 
@@ -123,12 +122,6 @@ impl Firewall {
     fn ask(&self, request: Vec<u8>, each: impl FnMut(&Frame)) -> io::Result<()> {
         channel::ask(self.requests.as_fd(), &request, each)
     }
-}
-
-fn sets_of(table: &str) -> io::Result<Vec<String>> {
-    let (socket, mut sets) = (Socket::new(libc::NETLINK_NETFILTER)?, Vec::new());
-    let request = Request::GetSet(SetMessage { attributes: vec![SetAttribute::Table(table.into())] });
-    channel::ask(socket.as_fd(), &encode(request, NLM_F_DUMP), |it| sets.extend(it.text(2))).map(|()| sets)
 }
 
 /// The names of the sets that an earlier run has left in the kernel's table.

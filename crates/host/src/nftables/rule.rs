@@ -68,8 +68,6 @@ pub enum Field {
     /// Two bytes in network order.
     Dport,
     Sport,
-    /// `u32`: the source realm of an IPv4 route in the upper half, and its destination realm in the lower.
-    Realms,
     /// `u8`.
     IcmpType,
     /// Two bytes. A packet that has no link-layer header yet fails any test of it.
@@ -87,8 +85,6 @@ pub enum Field {
     /// `u32`, one of `RTN_`.
     FibSaddrType,
     FibDaddrType,
-    /// The same, where only the addresses of the outgoing interface are local.
-    FibSaddrTypeOnOif,
     /// `u32`.
     FibDaddrOif,
     FibDaddrOifName,
@@ -189,7 +185,7 @@ impl Field {
         };
         let tracked = |key: i32| other("ct", &[(1, number), (2, key as u32)], []);
         let fib = |flags, result| other("fib", &[(1, number), (2, result), (3, flags)], []);
-        let (saddr, daddr, mark, iif, on_oif) = (1, 2, 4, 8, 16);
+        let (saddr, daddr, mark, iif) = (1, 2, 4, 8);
         let (oif, oif_name, address_type) = (1, 2, 3);
         match self {
             Self::Mark => meta(MetaKey::Mark),
@@ -212,7 +208,6 @@ impl Field {
             Self::NextHop(version) => other("rt", &[(1, number), (2, version.pick(1, 2))], []),
             Self::Dport => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (2, 2)),
             Self::Sport => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (0, 2)),
-            Self::Realms => other("meta", &[(1, number), (2, libc::NFT_META_RTCLASSID as u32)], []),
             Self::ForIpsec => other("rt", &[(1, number), (2, 4)], []),
             Self::IcmpType => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (0, 1)),
             Self::EtherDaddr => payload(libc::NFT_PAYLOAD_LL_HEADER, (0, 6)),
@@ -225,7 +220,6 @@ impl Field {
                 other("ct", &[(1, number), (2, version.pick(20, 22))], [DefaultNla::new(3, vec![direction])])
             }
             Self::FibSaddrType => fib(saddr, address_type),
-            Self::FibSaddrTypeOnOif => fib(saddr | on_oif, address_type),
             Self::FibDaddrType => fib(daddr, address_type),
             Self::FibDaddrOif => fib(daddr, oif),
             Self::FibDaddrOifName => fib(daddr, oif_name),
@@ -327,11 +321,6 @@ impl Rule {
     /// `field & mask != value`.
     pub fn bits_not(self, field: Field, mask: u32, value: u32) -> Self {
         self.then(field.load(0)).masked(mask, 0).compare(Operator::NotEqual, value)
-    }
-
-    /// The packet's IPv4 route has this source realm.
-    pub fn in_realm(self, realm: u16) -> Self {
-        self.bits(Field::Realms, 0xff << 16, u32::from(realm) << 16)
     }
 
     /// A firewall has exempted the packet from connection tracking.

@@ -135,6 +135,10 @@ impl Set {
         Self { name: name.into(), key, kind: Kind::Ranges, elements: elements.collect() }
     }
 
+    pub(super) fn renamed(&self, name: String) -> Self {
+        Self { name, ..self.clone() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.elements.is_empty()
     }

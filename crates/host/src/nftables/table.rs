@@ -178,6 +178,13 @@ pub(super) fn deletion(name: &str) -> Request {
     Request::DeleteTable(TableMessage { attributes: vec![TableAttribute::Name(name.into())] })
 }
 
+/// The requests that give the kernel's set these members and no others.
+pub(super) fn refilling(set: &Set) -> Vec<Request> {
+    let attributes = vec![SetElementList::Table(NAME.into()), SetElementList::Set(set.name.clone())];
+    let additions = lists(set, set.elements.iter()).into_iter().map(Request::NewSetElement);
+    [Request::DeleteSetElement(SetElementMessage { attributes })].into_iter().chain(additions).collect()
+}
+
 fn lists<'a>(set: &Set, elements: impl Iterator<Item = &'a Element>) -> Vec<SetElementMessage> {
     let list = |elements: &[&Element]| SetElementMessage {
         attributes: vec![

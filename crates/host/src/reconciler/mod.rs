@@ -26,7 +26,7 @@ use crate::device::{Device, Setting};
 use crate::fence::{Fence, Needs};
 use crate::intent::{Facts, Faults, Host, Intent, Peers};
 use crate::interfaces::{self, Interfaces};
-use crate::memory::{Memory, OwnWays};
+use crate::memory::Memory;
 use crate::neighbours::Neighbours;
 use crate::netlink::Netlink;
 use crate::nftables::{Table, Writer};
@@ -571,9 +571,8 @@ impl Reconciler {
             self.seal.review(now, &mut self.requests, config, host, &self.expected, overlay)?;
             self.stale.fence |=
                 uplinks != self.seal.ways.uplinks && self.steering.exit().routes().next().is_some();
-            let (seal, intent) = (&self.seal, &mut self.steering.rules.intent);
-            if (&seal.barriers, seal.has_room_for_lans) != (&intent.barriers, intent.notes_refusals) {
-                (intent.barriers, intent.notes_refusals) = (seal.barriers.clone(), seal.has_room_for_lans);
+            if self.seal.barriers != self.steering.rules.intent.barriers {
+                self.steering.rules.intent.barriers.clone_from(&self.seal.barriers);
                 (self.stale.rules, self.stale.fence) = (true, true);
             }
             self.hairpins = self.hairpins();
@@ -638,7 +637,7 @@ impl Reconciler {
             memory.backed = self.backing.prefixes().copied().collect();
             memory.rule_priorities = self.steering.rules.to_await();
             memory.returning.clone_from(&self.routes.returning);
-            memory.own_ways = OwnWays { ports: BTreeSet::new(), ..self.seal.ways.clone() };
+            memory.own_ways.clone_from(&self.seal.ways);
             memory.covered.clone_from(&self.surroundings.covered);
             memory.in_use = if is_main { BTreeSet::new() } else { self.steering.rules.in_use(&self.config) };
             memory.once_routed.clone_from(&self.seal.once_routed);

@@ -20,8 +20,6 @@ pub struct Intent {
     pub ahead: Vec<IpNet>,
     /// The networks that may take any of the main table's routes but a default route.
     pub barriers: Vec<IpNet>,
-    /// The seal needs [`super::message::Rule::to_guards`]. Any rule slows all of a host's lookups, so others do without.
-    pub notes_refusals: bool,
     /// The sources that the kernel picks for what goes to the sink. An IP version that has no sink has none.
     pub sink_sources: Vec<IpAddr>,
     /// The listening TCP sockets whose answers must pass the exit by even without a mark.

@@ -3,7 +3,6 @@
 use std::io;
 
 use ipnet::IpNet;
-use neap_config::MAIN_TABLE;
 use neap_packet::longest_default;
 use neap_sys::udp::MARK;
 use netlink_packet_route::route::RouteRealm;
@@ -27,9 +26,6 @@ pub const ANY_PORT: Option<(u16, u16)> = Some((1, u16::MAX - 1));
 
 /// The source and the destination of what a DHCP client sends to renew its lease.
 pub const DHCP_PORTS: [u16; 2] = [68, 67];
-
-/// The source realm of an IPv4 packet that is sent although its lookup has failed: see [`Rule::noting_refusals`].
-pub const REFUSED_REALM: u16 = 79;
 
 /// The firewall marks that a rule is for: those whose masked bits have this value. The default is all of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,18 +96,6 @@ impl Rule {
     /// For one network, and the table's wider routes do not count.
     pub fn within(table: u32, to: IpNet) -> Self {
         Self { to: Some(to), longer_than: to.prefix_len().checked_sub(1), ..Self::lookup(table) }
-    }
-
-    /// When a guard fails the lookup of an IPv4 socket that names an interface, the kernel takes the destination to be on
-    /// that link, and some routers answer for any address. The packet then has the realm of the rule that found the guard,
-    /// by which the seal tells it from one for a new LAN. The rule must find no other way than into the overlay.
-    pub fn noting_refusals(self) -> Self {
-        Self { realm: Some(RouteRealm::new(REFUSED_REALM, 0)), ..self }
-    }
-
-    /// No route is long enough for this rule, so only the guards in the main table end a lookup here.
-    pub fn to_guards() -> Self {
-        Self { longer_than: Some(32), ..Self::lookup(MAIN_TABLE) }.local().noting_refusals()
     }
 
     pub fn jump(priority: u32) -> Self {

@@ -30,7 +30,7 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use self::early::Early;
 pub use self::intent::Intent;
-pub use self::message::{DHCP_PORTS, Marks, REFUSED_REALM};
+pub use self::message::{DHCP_PORTS, Marks};
 use self::message::{Found, LATE, PRIORITY, Rule, dump, write};
 pub use self::sources::cover;
 use super::backoff::Backoff;
@@ -164,7 +164,6 @@ impl Rules {
             let barriers =
                 found.iter().flatten().filter(|it| it.is(&Rule { to: it.rule.to, ..Rule::refuse() }));
             self.intent.barriers = barriers.filter_map(|it| it.rule.to).collect();
-            self.intent.notes_refusals = found[0].iter().any(|it| it.is(&Rule::to_guards()));
         }
         self.priorities = found.each_ref().map(|it| Some(Early::find(config, it)?.operators_priority()));
         self.has_rival = found.each_ref().map(|all| {

@@ -85,9 +85,6 @@ impl Intent {
         rules.extend(self.to_routers.iter().cloned().map(from));
         rules.extend(self.fenced.get(&tables::DIVERSIONS).copied().map(Rule::lookup));
         let own_table = to_exit.filter(|_| config.table == MAIN_TABLE);
-        let has_guards = config.table == MAIN_TABLE && family == AddressFamily::Inet;
-        let is_needed = self.notes_refusals || own_table.is_some();
-        rules.extend((has_guards && is_needed).then(Rule::to_guards));
         rules.extend(own_table.into_iter().flat_map(ToExit::to_sieves));
         let backing = self.fenced.get(&tables::BACKING).copied().map(Rule::lookup);
         let is_for_all = own_table.is_some() || !stand_ins.is_empty() || backing.is_some();

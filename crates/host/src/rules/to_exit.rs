@@ -63,7 +63,7 @@ impl<'a> ToExit<'a> {
             Rule { protocol: Some(IpProtocol::Udp), source_ports, destination_ports, ..Rule::default() };
         let past = outside.chain(self.services()).chain(tunnels).chain(is_ipv4.then(|| dhcp.local()));
         rules.extend(past.map(by_main_table));
-        rules.push(if is_ipv4 { exit.noting_refusals() } else { exit }.unless(Marks::DIRECT));
+        rules.push(exit.unless(Marks::DIRECT));
         rules
     }
 

@@ -8,7 +8,8 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 
-use super::table::{LOCAL, exemptions, name, new_lans};
+use super::new_lans;
+use super::table::{LOCAL, exemptions, name};
 use crate::memory::OwnWays;
 use crate::nftables::{Chain, Field, Hook, REPLY, Rule, Set, Table, Version};
 use crate::rules::{DHCP_PORTS, Marks};
@@ -63,7 +64,8 @@ impl ExitTraffic {
         exemptions("exit_", ways, &mut past, &mut sets);
         past.extend(self.of_overlay.clone().map(|it| it.goto(STOP)));
         past.extend(answers);
-        new_lans(("exit_", STOP), ways, &mut past, &mut sets);
+        new_lans::check_own(("exit_", STOP), &mut past, &mut sets);
+        new_lans::pass_neighbours("exit_", ways, &mut past, &mut sets);
         past.push(Rule::new().goto(STOP));
         let chains = vec![
             Chain::base("seal_exit", Hook::Postrouting, PRIORITY, entry),

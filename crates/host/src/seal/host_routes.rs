@@ -17,7 +17,7 @@ use crate::prefix::{outwards, within};
 use crate::route_message::{FAMILIES, PROTOCOL};
 
 /// A table may hold all the Internet's routes, so a read is followed by a rest of this many times its processor time.
-const REST_PER_READ: u64 = 30;
+pub const REST_PER_READ: u64 = 30;
 const LOOK_UP_EVERY: Span = Span::millis(200);
 const MAX_LOOKUPS: usize = 2048;
 /// All routes are followed only on a host that has no more than this.

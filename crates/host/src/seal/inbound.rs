@@ -10,8 +10,9 @@ use ipnet::IpNet;
 use neap_packet::{PRIVATE, is_default};
 
 use super::host_routes::MAX_ALL;
+use super::new_lans;
 use super::policy::{HostRoute, Overlay};
-use super::table::{LOCAL, exemptions, known_ways, name, new_lans};
+use super::table::{LOCAL, exemptions, known_ways, name};
 use crate::memory::{OwnRoute, OwnWays};
 use crate::nftables::{
     Chain, Field, Hook, ORIGINAL, REPLY, Rule, STATUS_DNAT, STATUS_EXPECTED, STATUS_SNAT, Set, Table, Version,
@@ -149,7 +150,7 @@ impl Inbound<'_> {
                     .accept(),
             );
         }
-        new_lans((SCOPE, STOP), &ways, &mut rules, &mut sets);
+        new_lans::pass_neighbours(SCOPE, &ways, &mut rules, &mut sets);
         rules.push(Rule::new().goto(STOP));
         let arrival = Rule::new().is(Field::IifName, self.device).goto("inbound");
         let chains = vec![
@@ -205,14 +206,8 @@ impl Inbound<'_> {
             interface: it.interface.into(),
             gateway: it.next_hop(),
         };
-        OwnWays {
-            routes: self.routes.iter().filter(|it| !is_default(it.prefix)).map(own).collect(),
-            uplinks: self.ways.uplinks.clone(),
-            direct_uplinks: self.ways.direct_uplinks.clone(),
-            gateways: self.ways.gateways.clone(),
-            exempt: self.ways.exempt.clone(),
-            ..OwnWays::default()
-        }
+        let routes = self.routes.iter().filter(|it| !is_default(it.prefix)).map(own).collect();
+        OwnWays { routes, ..self.ways.clone() }
     }
 
     /// Passes what is for the node's networks, as the rest of the seal judges that, and what was sent to it as an exit.

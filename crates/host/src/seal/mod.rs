@@ -7,6 +7,7 @@
 mod exit;
 mod host_routes;
 mod inbound;
+mod new_lans;
 mod policy;
 mod table;
 #[cfg(test)]
@@ -14,7 +15,6 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::IpAddr;
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -28,6 +28,7 @@ use netlink_packet_route::RouteNetlinkMessage as Message;
 pub use self::exit::ExitTraffic;
 use self::host_routes::HostRoutes;
 use self::inbound::Inbound;
+pub use self::new_lans::follow_lans;
 use self::policy::HostRoute;
 pub use self::policy::Overlay;
 use super::interfaces::Interfaces;
@@ -54,8 +55,6 @@ pub struct Seal {
     pub ways: OwnWays,
     /// See [`Overlay::barriers`].
     pub barriers: Vec<IpNet>,
-    /// A new IPv4 LAN could lie inside a sealed prefix.
-    pub has_room_for_lans: bool,
     pub table: Table,
     exit: ExitTraffic,
     /// It needs more of the kernel than [`Self::table`], and so is written as a part of its own.
@@ -217,26 +216,16 @@ impl Seal {
         let mut routes = Vec::from_iter(routes);
         let in_vrfs = interfaces.indices().filter(|&index| interfaces.is_in_vrf(index));
         self.ways = overlay.own_ways(&routes, in_vrfs.filter_map(|index| interfaces.name(index)));
-        self.ways.addresses.extend(config.addresses.iter().map(IpNet::addr).filter(IpAddr::is_ipv4));
-        for (index, name) in interfaces.indices().filter_map(|it| Some((it, interfaces.name(it)?))) {
-            self.ways.ports.extend(interfaces.is_lan(index).then(|| name.into()));
-            for address in interfaces.addresses(index).into_iter().filter(|it| it.addr().is_ipv4()) {
-                self.ways.addresses.insert(address.addr());
-                self.ways.lans.extend(interfaces.is_lan(index).then(|| (address.trunc(), name.into())));
-            }
-        }
         self.ways.extend(&expected.own_ways);
         self.barriers = overlay.barriers(&self.ways);
-        self.has_room_for_lans = overlay.sealed.iter().any(|it| it.addr().is_ipv4() && it.prefix_len() < 32);
         let has_ipsec = *HAS_IPSEC;
         self.table = table::table(&config.device, &overlay, &self.ways, has_ipsec);
         let has_all_routes = self.host_routes.has_all();
         self.once_uplinks.retain(|name| interfaces.indices().any(|it| interfaces.name(it) == Some(name)));
         self.once_uplinks.extend(self.ways.uplinks.iter().cloned());
         let networks = routes.iter().map(|it| it.prefix).filter(|&it| !is_default(it));
-        let networks = networks
-            .chain(self.ways.lans.iter().map(|it| it.0))
-            .chain(interfaces.local_addresses().map(IpNet::from));
+        let networks =
+            networks.chain(interfaces.dead_networks()).chain(interfaces.local_addresses().map(IpNet::from));
         inbound::add_routed(&mut self.once_routed, has_all_routes.then_some(networks));
         let has_all_routes = has_all_routes && translates;
         routes.retain(|it| has_all_routes || translates && self.ways.uplinks.contains(it.interface));

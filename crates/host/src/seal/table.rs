@@ -17,10 +17,8 @@
 //!     rt ipsec exists ip daddr @own4 accept
 //!     fib daddr type local rt ip nexthop . oifname != @gateways4 accept
 //!     ... loopback, the device's group, @exempt, neighbour discovery, and frames that are only bridged
-//!     ip saddr != @around_lans4 fib saddr . oif type local goto stop
-//!     meta rtclassid & 0xff0000 == 0x4f0000 goto stop
-//!     oifname @ports ip saddr @sources4 ip daddr . oifname != @lans4 goto stop
-//!     ip saddr . oifname @lans4 fib saddr type local ip daddr . oifname != @lans4 goto stop
+//!     meta iif 0 ip daddr . oifname != @new_lans4 goto stop
+//!     fib saddr type local ip daddr . oifname != @new_lans4 goto stop
 //!     meta oiftype ether oifname != @direct_uplinks update @neighbours4 { rt ip nexthop . oifname }
 //!         ip daddr . oifname @neighbours4 accept
 //!     goto stop
@@ -30,24 +28,20 @@
 //! }
 //! ```
 
-use std::time::Duration;
-
 use neap_sys::udp::MARK;
 
+use super::new_lans;
 use super::policy::Overlay;
 use crate::interfaces::DEVICE_GROUP;
 use crate::memory::OwnWays;
 use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
 use crate::prefix::without;
 use crate::remotes::Wrapping;
-use crate::rules::REFUSED_REALM;
 
 /// Only the confirmation of tracked connections comes later.
 const PRIORITY: i32 = i32::MAX - 1;
 const OWN_WAYS: &str = "own_ways";
 pub const STOP: &str = "stop";
-/// How long an address counts as a neighbour after it was a packet's next hop, and how many may at once.
-const NEIGHBOURS: (Duration, u32) = (Duration::from_millis(100), 65_536);
 pub const LOCAL: u32 = libc::RTN_LOCAL as u32;
 const NEIGHBOUR_DISCOVERY: [u8; 2] = [135, 136];
 
@@ -99,13 +93,8 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool) -
         .into_iter()
         .for_each(|version| known_ways("", ways, version, has_ipsec, &mut rules, &mut sets));
     exemptions("", ways, &mut rules, &mut sets);
-    // Only a LAN inside a prefix wins over that one's guard. The host's address there is then inside it too, unless a known
-    // LAN has moved to another interface.
-    let networks = overlay.prefixes().chain(ways.routes.iter().map(|it| it.network));
-    sets.push(Set::prefixes("around_lans4", Version::V4, networks.filter(|it| it.prefix_len() < 32)));
-    let is_apart = Rule::new().version(Version::V4).outside(&[Field::Saddr(Version::V4)], "around_lans4");
-    rules.push(is_apart.is(Field::FibSaddrTypeOnOif, LOCAL).goto(STOP));
-    new_lans(("", STOP), ways, &mut rules, &mut sets);
+    new_lans::check_own(("", STOP), &mut rules, &mut sets);
+    new_lans::pass_neighbours("", ways, &mut rules, &mut sets);
     rules.push(Rule::new().goto(STOP));
     Table {
         chains: vec![
@@ -217,35 +206,4 @@ pub fn exemptions(scope: &str, ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut
     ];
     let discovery = NEIGHBOUR_DISCOVERY.map(|kind| icmpv6.clone().is(Field::IcmpType, kind));
     rules.extend(others.into_iter().chain(discovery).map(Rule::accept));
-}
-
-/// A LAN that no daemon has seen yet is reached too: the packet goes straight to its destination, which must answer for
-/// that very address. No rule can compare two fields, so the next hop is put in a set and the destination is looked up there.
-pub fn new_lans((scope, stop): (&str, &str), ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
-    let [ports, direct_uplinks, addresses, lans, neighbours] =
-        ["ports", "direct_uplinks", "sources4", "lans4", "neighbours"].map(|it| format!("{scope}{it}"));
-    let (v4, known) = (Version::V4, ways.lans.iter().map(|it| &it.1).chain(&ways.uplinks).chain(&ways.ports));
-    sets.extend([
-        Set::interfaces(&ports, known.map(String::as_str)),
-        Set::interfaces(&direct_uplinks, ways.direct_uplinks.iter().map(String::as_str)),
-        Set::prefixes(&addresses, v4, ways.addresses.iter().map(|&it| it.into())),
-        Set::networks(&lans, v4, ways.lans.iter().map(|it| (it.0, &*it.1))),
-    ]);
-    // An IPv4 socket that is bound to an interface takes a refused address to be on that link, and some routers answer for
-    // any address. Where no rule has noted that, a new LAN is known by a source in a new network or by a new interface.
-    rules.push(Rule::new().version(v4).in_realm(REFUSED_REALM).goto(stop));
-    let is_in_known_lan = Rule::new().version(v4).within(&[Field::Saddr(v4), Field::OifName], &lans);
-    let is_known =
-        Rule::new().within(&[Field::OifName], &ports).version(v4).within(&[Field::Saddr(v4)], &addresses);
-    for source in [is_known, is_in_known_lan.is(Field::FibSaddrType, LOCAL)] {
-        rules.push(source.outside(&[Field::Daddr(v4), Field::OifName], &lans).goto(stop));
-    }
-    for version in Version::BOTH {
-        let name = name(&neighbours, version);
-        sets.push(Set::recent(&name, version, NEIGHBOURS.0, NEIGHBOURS.1));
-        let on_lan =
-            Rule::new().is(Field::OifType, libc::ARPHRD_ETHER).outside(&[Field::OifName], &direct_uplinks);
-        let seen = on_lan.version(version).remember(&[Field::NextHop(version), Field::OifName], &name);
-        rules.push(seen.within(&[Field::Daddr(version), Field::OifName], &name).accept());
-    }
 }
