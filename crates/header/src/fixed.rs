@@ -251,11 +251,11 @@ impl Fixed {
         self
     }
 
-    /// What the seal binds of the fixed part: all that no relay may change, with zeros for the rest.
+    /// What the seal binds of the fixed part: all that no relay may change.
     #[inline]
-    pub const fn bound(self) -> [u8; Self::SIZE] {
+    pub const fn bound(self) -> [u8; 7] {
         let [_, second, _, _, tos, sixth, d0, d1, _, f0, f1] = self.0;
-        [0, second, 0, 0, tos & !crate::ecn::MASK, sixth, d0, d1, 0, f0, f1]
+        [second, tos & !crate::ecn::MASK, sixth, d0, d1, f0, f1]
     }
 
     /// The fixed part with which a relay sends the packet on, to a neighbour that expects this tag. The relay also writes

@@ -22,6 +22,8 @@ pub const WORD: usize = 2;
 pub const EMPTY_SLOT: u16 = 0xffff;
 /// The most slots that can lie ahead of a packet. With more, a sealed packet could begin as a piece does.
 pub const MOST_AHEAD: usize = 50;
+/// A sealed payload starts with so many bytes that are not encrypted. They name its session, and count that one's packets.
+pub const SEAL_MARK: usize = 6;
 /// The path label of a packet that only tests a path.
 pub const TEST_LABEL: u8 = 31;
 /// The kind of option that comes first in the copy of a protected packet. It is the upper half of that option's first byte.

@@ -61,11 +61,18 @@ impl Border {
             return Err(Fate::LinkLocal);
         }
         match self.recall(view, Some(ingress), packet) {
-            Err(Fate::ForeignSource) if icmp::is_error(packet) => {
+            Err(Fate::ForeignSource) if Self::may_report(view, ingress, packet) => {
                 Ok(Server { node: view.table.me(), is_anycast: false, is_from_anycast: false, standby: None })
             }
             answer => answer,
         }
+    }
+
+    /// Whether the packet is an ICMP error that this node may pass on from a router. Where all is sealed, no relay has a packet
+    /// to quote, so only a node that speaks for the quoted packet's destination may.
+    fn may_report(view: View<'_>, ingress: NodeId, packet: &IpPacket<'_>) -> bool {
+        let speaks = |[_, to]: [IpAddr; 2]| view.prefixes.accepts(view.table.me(), ingress, to);
+        icmp::is_error(packet) && (view.accepts_plain() || icmp::quoted_addresses(packet).is_some_and(speaks))
     }
 
     #[inline(always)]

@@ -32,4 +32,12 @@ pub enum Fate {
     CopyDropped,
     /// A protected packet whose egress has lost the session, and may have delivered it before that.
     NoSession,
+    /// It must be sealed, and this node has no key for its egress yet.
+    NoKey,
+    /// For this node, which takes only sealed packets.
+    Unsealed,
+    /// Sealed for this node, but altered on the way, or in a session that this node does not have.
+    Unopened,
+    /// Sealed for this node, which has opened it before.
+    Replayed,
 }

@@ -35,6 +35,7 @@ mod protection;
 mod queue;
 mod ranges;
 mod reached;
+pub mod sealed;
 pub mod sizing;
 mod stranded;
 mod streams;

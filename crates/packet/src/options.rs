@@ -114,7 +114,8 @@ impl<'a> Options<'a> {
         self.0.first().is_some_and(|first| first >> 4 == TEST)
     }
 
-    /// Whether the checksums seemed wrong at the ingress already, and so say nothing about damage on the way.
+    /// Whether the checksums say nothing about damage on the way. They seemed wrong at the ingress already, or a seal has
+    /// shown that there was none.
     pub(crate) fn is_unchecked(self) -> bool {
         self.iter().any(|(kind, _)| kind == UNCHECKED)
     }

@@ -2,13 +2,15 @@
 
 use neap_core::{LinkId, NodeId};
 use neap_header::WORD;
+use neap_sealing::SealingKey;
 
 use crate::header::{Header, Slots, Trail};
 use crate::ip::IpPacket;
+use crate::sealed;
 use crate::tenant::Tenancy;
 
 /// A packet on its way into a tunnel.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct Outgoing<'a> {
     pub header: Header<'a>,
     /// The node at which the packet came into the network.
@@ -18,28 +20,36 @@ pub struct Outgoing<'a> {
     pub trail: Trail<'a>,
     pub slots: Slots<'a>,
     pub payload: &'a [u8],
+    /// The payload is an IP packet that this node is yet to seal with this.
+    pub key: Option<&'a SealingKey>,
 }
 
 impl Outgoing<'_> {
     /// The length of the datagram.
     #[inline]
     pub fn size(&self) -> usize {
-        self.header.size(self.trail.len() + self.slots.len()) + self.payload.len()
+        let seal = if self.key.is_some() { sealed::OVERHEAD } else { 0 };
+        self.header.size(self.trail.len() + self.slots.len()) + self.payload.len() + seal
     }
 
     /// Appends the datagram to `out`.
     #[inline]
     pub fn encode(&self, out: &mut Vec<u8>) {
+        let start = out.len();
         self.header.encode(self.trail, self.slots, out);
-        out.extend_from_slice(self.payload);
+        match self.key {
+            Some(key) => sealed::append(key, self.payload, out, start),
+            None => out.extend_from_slice(self.payload),
+        }
     }
 
     /// The packet, less what keeps it from crossing whole a tunnel to `neighbour` that takes `limit` bytes. It can spare
-    /// empty slots, and on its last hop the tenant, which the egress works out anyway. There is none if that is too little.
+    /// empty slots, and on its last hop a tenant that no seal binds, which the egress works out anyway. There is none if
+    /// that is too little.
     #[cold]
     pub fn squeezed(&self, limit: usize, neighbour: NodeId) -> Option<Self> {
         let mut packet = *self;
-        packet.header.tenant.take_if(|_| neighbour == self.header.dest);
+        packet.header.tenant.take_if(|_| neighbour == self.header.dest && !self.header.is_sealed);
         let kept = self.slots.len().checked_sub(packet.size().saturating_sub(limit).div_ceil(WORD))?;
         self.slots.waypoints().next().is_none().then_some(Self { slots: Slots::Empty(kept), ..packet })
     }
@@ -51,4 +61,6 @@ pub trait Output {
     fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize;
     /// Hands a packet to this host.
     fn deliver(&mut self, packet: &IpPacket<'_>);
+    /// Keeps a packet of this node's own, to [send it](crate::Switch::send_own) once there is a key for `dest`.
+    fn await_key(&mut self, dest: NodeId, packet: &[u8]);
 }

@@ -6,12 +6,13 @@
 
 mod anycast;
 mod egress;
-mod exit_probes;
 mod hop;
 mod ingress;
 pub mod legacy;
+mod messages;
 mod protect;
 mod relay;
+mod sealing;
 
 use std::sync::Arc;
 

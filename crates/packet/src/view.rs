@@ -2,9 +2,10 @@
 
 use std::net::IpAddr;
 
-use neap_core::Table;
-use neap_sealing::Keyring;
+use neap_core::{NodeId, Table};
+use neap_sealing::{Keyring, SealingKey, Sender};
 
+use crate::fate::Fate;
 use crate::prefix_table::PrefixTable;
 
 /// The state that a batch of packets is forwarded by.
@@ -18,4 +19,21 @@ pub struct View<'a> {
     pub tcp_mtu: u16,
     /// A node that no directory gives a key has none, and neither seals nor opens.
     pub keys: Option<&'a Keyring>,
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn accepts_plain(self) -> bool {
+        self.keys.is_none_or(Keyring::accepts_plain)
+    }
+
+    /// The key that packets for `dest` are sealed with, unless they go plain. Asking starts a handshake where one is needed.
+    #[inline]
+    pub(crate) fn key_for(self, dest: NodeId) -> Result<Option<&'a SealingKey>, Fate> {
+        match self.keys.map_or(Sender::Plain, |keys| keys.sender(dest)) {
+            Sender::Plain => Ok(None),
+            Sender::Sealed(key) => Ok(Some(key)),
+            Sender::Wait if self.table.next_hop(dest).is_some() => Err(Fate::NoKey),
+            Sender::Wait => Err(Fate::NoRoute),
+        }
+    }
 }

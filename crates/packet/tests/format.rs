@@ -95,6 +95,7 @@ fn a_full_packet_gives_up_only_the_empty_slots_that_a_tunnel_has_no_room_for() {
             trail,
             slots,
             payload: &[0; 1350],
+            key: None,
         };
         packet.squeezed(limit, NodeId(9)).map(|it| it.slots.len())
     };

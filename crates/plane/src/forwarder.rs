@@ -94,9 +94,9 @@ impl<B: Backend> Forwarder<B> {
         plane.pacer.serve(now, || plane.load(), &plane.totals, &mut self.backend)
     }
 
-    /// Sends the packets that wait for a restart, the delayed copies and the questions about anycast, if any are due. Says how many.
+    /// Sends the packets that have waited, the delayed copies and this node's own messages, if any are due. Says how many.
     pub fn serve_waiting(&mut self, plane: &Plane, now: Time) -> Option<usize> {
-        let copies = (now >= plane.traffic.due()).then(|| {
+        let copies = (now >= plane.own_due()).then(|| {
             let _under_way = plane.under_way();
             self.send_apart(plane, |filler, switch| filler.take_delayed(switch))
         });

@@ -33,9 +33,12 @@ const MOST_SETBACK: Span = Span::millis(250);
 pub enum Source {
     /// An IP packet from the host.
     Host,
-    /// A datagram of this neighbour's that a tunnel has admitted.
+    /// An IP packet that this node has made itself, for that node.
+    Own(NodeId),
+    /// A datagram of this neighbour's that a tunnel has admitted. If it is for this node, it has been opened.
     Tunnel(NodeId),
-    /// A datagram for this node, which came with the greeting that is about to begin the link's epoch.
+    /// A datagram for this node, which came with the greeting that is about to begin the link's epoch. It has
+    /// not been opened.
     Early(LinkId),
 }
 
@@ -53,8 +56,9 @@ pub struct Packet {
 }
 
 impl Packet {
+    /// The memory that it takes, which stays the same if it is opened.
     pub fn size(&self) -> usize {
-        size_of::<Self>() + self.bytes.len()
+        size_of::<Self>() + self.bytes.capacity()
     }
 }
 
@@ -101,6 +105,12 @@ impl Line {
 
     pub fn is_moving(&self) -> bool {
         !self.leaving.is_empty()
+    }
+
+    /// The memory that it takes while it waits for a key, and the node that this is to come from.
+    pub fn awaited_key(&self) -> Option<(NodeId, usize)> {
+        let dest = self.stuck.back().filter(|it| it.fate == Fate::NoKey)?.dest?;
+        Some((dest, self.stuck.iter().map(Packet::size).sum()))
     }
 
     pub fn into_packets(self) -> impl Iterator<Item = Packet> {

@@ -13,7 +13,7 @@ use neap_packet::{DataPacket, contents, ecn, legacy, pieces};
 use neap_tunnel::{self as secure, Lease};
 
 use crate::backend::{Backend, Transmit, count_within};
-use crate::repeats::{Likeness, NUMBER, Repeats, counted_number};
+use crate::repeats::{Likeness, NUMBER, Repeats, counted_number, is_sealed};
 use crate::totals::{Totals, bump};
 use crate::tunnel::{Tunnel, Tunnels};
 
@@ -102,7 +102,8 @@ impl LinkBuffer {
     ) {
         let start = self.bytes.len();
         write(&mut self.bytes);
-        match repeats.send(&mut self.bytes[start..]).max(least) {
+        let datagram = &mut self.bytes[start..];
+        match if is_sealed(datagram) { Likeness::Unique } else { repeats.send(datagram).max(least) } {
             Likeness::Unique => {}
             likeness if !tunnel.is_too_large(self.bytes.len() - start + NUMBER) => {
                 self.volume += counted_number(&self.bytes[start..]);

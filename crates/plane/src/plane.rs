@@ -152,7 +152,13 @@ impl Plane {
 
     /// When packets are next due to leave, of those that are paced, wait for a restart or are delayed copies.
     pub fn due(&self) -> Time {
-        self.pacer.due().min(self.waiting.due()).min(self.traffic.due())
+        self.pacer.due().min(self.waiting.due()).min(self.own_due())
+    }
+
+    /// The same for the packets that this node makes itself, and the delayed copies.
+    pub(crate) fn own_due(&self) -> Time {
+        let has_letters = self.snapshot.load().keys.as_ref().is_some_and(|it| it.has_letters());
+        if has_letters { Time(0) } else { self.traffic.due() }
     }
 
     pub fn under_way(&self) -> UnderWay<'_> {

@@ -3,6 +3,7 @@
 //! Unsealed datagrams have no numbers, so the receiver knows a repeat by its being like a recent datagram. But a program
 //! may send one packet several times, and those *twins* must all arrive. The sender therefore looks for them too, and
 //! makes them differ: by a number after the IP packet, or else by sending them as pieces, which have numbers.
+//! A packet that is sealed from end to end is like no other, and never gets a number.
 //! Beats are all alike, and a lossy tunnel is measured by them, so each gets a number.
 
 use std::hash::BuildHasher;
@@ -101,6 +102,11 @@ impl Repeats {
     }
 }
 
+#[inline]
+pub(crate) fn is_sealed(datagram: &[u8]) -> bool {
+    datagram.first().copied().is_some_and(neap_header::is_sealed)
+}
+
 /// What a number adds to a datagram in both ends' counts. The kernel's relay counts all bytes, and version 0.4.1 leaves these out.
 pub(crate) fn counted_number(datagram: &[u8]) -> usize {
     if legacy::is_old(datagram) { 0 } else { NUMBER }
@@ -110,6 +116,7 @@ pub(crate) fn counted_number(datagram: &[u8]) -> usize {
 #[inline]
 pub(crate) fn without_number(datagram: &mut [u8]) -> &mut [u8] {
     let end = datagram.len().saturating_sub(NUMBER);
-    let has_number = contents(&mut datagram[..end]).is_ok_and(|(_, inner)| IpPacket::parse(inner).is_ok());
+    let has_number = !is_sealed(datagram)
+        && contents(&mut datagram[..end]).is_ok_and(|(_, inner)| IpPacket::parse(inner).is_ok());
     if has_number { &mut datagram[..end] } else { datagram }
 }

@@ -55,6 +55,10 @@ impl Totals {
             Fate::Eliminated => &self.eliminated,
             Fate::CopyDropped => &self.copy_drops,
             Fate::NoSession => &self.session_drops,
+            Fate::NoKey => &self.key_drops,
+            Fate::Unsealed => &self.unsealed_drops,
+            Fate::Unopened => &self.unopened_drops,
+            Fate::Replayed => &self.replay_drops,
             Fate::Congested => &self.congestion_drops,
         };
         bump(counter, packets);
@@ -68,6 +72,9 @@ impl Totals {
             eliminated: self.eliminated.load(Relaxed),
             copy_drops: self.copy_drops.load(Relaxed),
             session_drops: self.session_drops.load(Relaxed),
+            key_drops: self.key_drops.load(Relaxed),
+            unsealed_drops: self.unsealed_drops.load(Relaxed),
+            unopened_drops: self.unopened_drops.load(Relaxed),
             guard_drops: self.guard_drops.load(Relaxed),
             no_route_drops: self.no_route_drops.load(Relaxed),
             no_transit_drops: self.no_transit_drops.load(Relaxed),

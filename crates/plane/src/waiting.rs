@@ -1,4 +1,5 @@
-//! Packets that wait for a daemon that is restarting, this node's own or their destination's, or for their ingress's record.
+//! Packets that wait for a daemon that is restarting, this node's own or their destination's, for their ingress's record,
+//! or for the key that they are to be sealed with.
 //!
 //! Each is tried again with every new snapshot, with the trail that it came with, so waiting can cause no loop. Once
 //! one has found a way, those of its [`Line`] follow it in order, and at about the pace at which they came.
@@ -9,12 +10,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
-use neap_core::{EpochTag, NodeId, Span, Time};
+use neap_core::{NodeId, Span, Time};
 use neap_packet::{DataPacket, Fate, IpPacket, STALE_AFTER, contents, legacy};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::backend::Control;
 use crate::line::{Line, MOST_BYTES, Packet, Room, Sizes, Source};
+use crate::repeats::is_sealed;
 use crate::snapshot::Snapshot;
 
 /// Anyone can forge sources without end. Such packets must leave the rest of the room to restarts, and be quick to try again.
@@ -37,6 +39,8 @@ struct Queue {
     /// Those that have packets leaving.
     moving: BTreeSet<Key>,
     sizes: Sizes,
+    /// The memory of the packets that wait for each node's key.
+    keyless: BTreeMap<NodeId, usize>,
     /// The snapshot by which all the stuck packets have been tried.
     tried: Weak<Snapshot>,
     served: Time,
@@ -137,7 +141,12 @@ impl Waiting {
             let flow = (packet.ingress(sender), packet.header.dest, packet.header.flow.hash);
             return Key { hosts: self.hasher.hash_one(flow), node };
         }
-        let inner = if source == Source::Host { bytes } else { contents(bytes).unwrap_or_default().1 };
+        let inner = match source {
+            Source::Host | Source::Own(_) => bytes,
+            // Its addresses are hidden, so it joins the line of all such packets.
+            Source::Early(_) if is_sealed(bytes) => &mut [],
+            _ => contents(bytes).unwrap_or_default().1,
+        };
         let flow = IpPacket::parse(inner).ok().map(|inner| inner.five_tuple());
         let flow = flow.map(|flow| (flow.addresses, i32::from(flow.protocol) == libc::IPPROTO_TCP));
         Key { hosts: self.hasher.hash_one((source == Source::Host, flow)), node }
@@ -175,6 +184,14 @@ impl Waiting {
         if used + packet.size() > most {
             return false;
         }
+        // A node that never answers must leave room for the first packets to all others.
+        if let Some(dest) = packet.dest.filter(|_| packet.fate == Fate::NoKey && !is_moving) {
+            let its = queue.keyless.entry(dest).or_default();
+            if *its > most - used {
+                return false;
+            }
+            *its += packet.size();
+        }
         if !self.in_use.swap(true, SeqCst) {
             queue.served = now;
         }
@@ -196,19 +213,17 @@ impl Waiting {
     }
 
     /// Empties the lines. Gives the host's packets and the tunnels' datagrams, each in the order in which they came.
-    /// The datagrams are in the layout of version 0.4.1, which names their senders, and which either version can take over.
+    /// The datagrams are as [`legacy::to_inherit`] gives them.
     pub fn take_all(&self) -> [Vec<(Time, Vec<u8>)>; 2] {
         let lines = std::mem::take(&mut *self.lock().queue).lines;
         let mut packets: Vec<_> = lines.into_values().flat_map(Line::into_packets).collect();
         packets.sort_by_key(|packet| packet.since);
         let (mut hosts, mut tunnels) = (Vec::new(), Vec::new());
-        for Packet { source, since, mut bytes, .. } in packets {
+        for Packet { source, since, bytes, .. } in packets {
             match source {
                 Source::Host => hosts.push((since, bytes)),
-                Source::Tunnel(sender) => {
-                    tunnels.extend(legacy::to_old(&mut bytes, sender, EpochTag(0)).map(|old| (since, old)));
-                }
-                Source::Early(_) => {}
+                Source::Tunnel(sender) => tunnels.push((since, legacy::to_inherit(bytes, sender))),
+                Source::Own(_) | Source::Early(_) => {}
             }
         }
         [hosts, tunnels]
@@ -229,7 +244,7 @@ impl Serving<'_> {
         snapshot: &Arc<Snapshot>,
         mut forward: impl FnMut(&mut Packet) -> Fate,
     ) -> (Vec<Fate>, Vec<Packet>) {
-        let Queue { lines, moving, sizes, tried, served, next_expiry, due } = &mut *self.queue;
+        let Queue { lines, moving, sizes, keyless, tried, served, next_expiry, due } = &mut *self.queue;
         let (mut fates, mut expired) = (Vec::new(), Vec::new());
         let mut place = |packet: &mut Packet| {
             let fate = forward(packet);
@@ -247,12 +262,14 @@ impl Serving<'_> {
             *next_expiry = now + EXPIRE_EVERY;
             let answers = std::mem::take(&mut self.waiting.mail.lock().answers);
             let mut questions = BTreeSet::new();
+            keyless.clear();
             lines.retain(|&key, line| {
                 questions.extend(line.adjust(now, |node| answers.get(&node).copied()));
                 expired.extend(line.expire(now, was_paused, sizes));
                 if is_new && line.retry(now, sizes, &mut place) {
                     moving.insert(key);
                 }
+                line.awaited_key().inspect(|&(dest, size)| *keyless.entry(dest).or_default() += size);
                 !line.is_empty()
             });
             self.waiting.mail.lock().questions = questions;
@@ -285,7 +302,7 @@ impl Drop for Serving<'_> {
     }
 }
 
-/// Whether news of a route or a prefix can change this fate.
+/// Whether news of a route, a prefix or a key can change this fate.
 pub fn may_mend(fate: Fate) -> bool {
-    matches!(fate, Fate::NoRoute | Fate::Revisit | Fate::ForeignSource)
+    matches!(fate, Fate::NoRoute | Fate::Revisit | Fate::ForeignSource | Fate::NoKey)
 }

@@ -255,6 +255,12 @@ pub struct DataCounters<T = u64> {
     pub copy_drops: T,
     /// Protected packets whose egress has lost their session, and may have delivered them before that.
     pub session_drops: T,
+    /// They were to be sealed from end to end, and no key for their egress came in time.
+    pub key_drops: T,
+    /// For this node, which takes only packets that are sealed from end to end.
+    pub unsealed_drops: T,
+    /// Sealed for this node, but altered on the way, or in a session that this node does not have.
+    pub unopened_drops: T,
     /// Dropped because the next hop was on the packet's trail.
     pub guard_drops: T,
     pub no_route_drops: T,

@@ -143,6 +143,10 @@ pub fn datagram(from: u8, to: u8, payload: &[u8]) -> Vec<u8> {
             packet.size()
         }
 
+        fn await_key(&mut self, _: NodeId, _: &[u8]) {
+            unreachable!("no key is missing");
+        }
+
         fn deliver(&mut self, _: &IpPacket<'_>) {
             panic!("it is for another node");
         }

@@ -71,6 +71,8 @@ fn harmful_drops(totals: &DataCounters) -> [u64; 2] {
         source_drops,
         tenant_drops,
         session_drops,
+        key_drops,
+        unsealed_drops,
         nested_drops,
         device_errors,
         // These cost no packet.
@@ -82,6 +84,7 @@ fn harmful_drops(totals: &DataCounters) -> [u64; 2] {
         // Stray packets and traceroutes end so all the time. If real traffic does, its ingress notes the loss.
         no_route_drops: _,
         ttl_drops: _,
+        unopened_drops: _,
         link_local_drops: _,
         // If these were a peer's data, the reading of its tunnel has them as lost.
         congestion_drops: _,
@@ -97,7 +100,10 @@ fn harmful_drops(totals: &DataCounters) -> [u64; 2] {
         device_drops: _,
     } = totals;
     let failed = overload_drops + stale_drops + send_drops + session_drops + nested_drops + device_errors;
-    [not_ours_drops + source_drops + tenant_drops, failed + guard_drops + no_transit_drops]
+    [
+        not_ours_drops + source_drops + tenant_drops,
+        failed + guard_drops + no_transit_drops + key_drops + unsealed_drops,
+    ]
 }
 
 impl Gauges {

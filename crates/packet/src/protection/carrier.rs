@@ -3,12 +3,13 @@
 //! A *carrier* is a UDP packet from and to 0.0.0.0. Every version relays it unchanged, none takes it from a host, and none
 //! hands it to one.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use etherparse::{IpHeaders, Ipv4Header, PacketBuilder};
-use neap_core::NodeId;
+use neap_core::{NodeId, PathLabel};
 
 use super::window::Outcome;
+use crate::header::Header;
 use crate::ip::{IpPacket, V4_HEADER};
 
 const HEADERS: usize = V4_HEADER + 8;
@@ -19,6 +20,8 @@ const REPORT: u8 = 1;
 const REFUSAL: u8 = 2;
 const QUESTIONS: u8 = 4;
 const ANSWERS: u8 = 5;
+const EXPIRED: u8 = 6;
+const LETTER: u8 = 7;
 /// A report's last byte has this flag. Without it, version 0.4.1 sends no copy of a packet whose checksums it cannot check.
 const TAKES_UNCHECKED: u8 = 1;
 
@@ -42,6 +45,10 @@ pub(crate) enum Carried {
         egress: NodeId,
         session: u32,
     },
+    /// A sealed packet follows, whose TTL has run out at the relay that has these addresses.
+    Expired(Ipv4Addr, Ipv6Addr),
+    /// A message follows of the handshake by which the two get their keys.
+    Letter,
 }
 
 impl Carried {
@@ -57,6 +64,8 @@ impl Carried {
             Self::Questions(IpAddr::V6(address)) => (QUESTIONS, address.octets().into()),
             Self::Answers => (ANSWERS, Vec::new()),
             Self::Refusal { egress, session } => (REFUSAL, words(&[session, egress.0.into()])),
+            Self::Expired(v4, v6) => (EXPIRED, [&v4.octets()[..], &v6.octets()].concat()),
+            Self::Letter => (LETTER, Vec::new()),
         };
         let payload = [&[kind, value.len() as u8], &value[..], rest].concat();
         let header = Ipv4Header { time_to_live: u8::MAX, ..<_>::default() };
@@ -66,8 +75,10 @@ impl Carried {
         carrier
     }
 
-    pub fn is_in(packet: &IpPacket<'_>) -> bool {
-        packet.destination() == Ipv4Addr::UNSPECIFIED && packet.source() == Ipv4Addr::UNSPECIFIED
+    pub fn is_in(header: &Header<'_>, packet: &IpPacket<'_>) -> bool {
+        header.path == PathLabel::UNKNOWN
+            && packet.destination() == Ipv4Addr::UNSPECIFIED
+            && packet.source() == Ipv4Addr::UNSPECIFIED
     }
 
     /// Gives a carrier's message, and what follows that.
@@ -84,6 +95,11 @@ impl Carried {
             QUESTIONS => Self::Questions((*value.first_chunk::<16>()?).into()),
             ANSWERS => Self::Answers,
             REFUSAL => Self::Refusal { session: word(0)?, egress: NodeId(word(1)?.try_into().ok()?) },
+            EXPIRED => {
+                let (&v4, v6) = value.split_first_chunk::<4>()?;
+                Self::Expired(v4.into(), (*v6.first_chunk::<16>()?).into())
+            }
+            LETTER => Self::Letter,
             _ => return None,
         };
         Some((message, rest))

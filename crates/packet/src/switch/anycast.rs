@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use neap_core::{NodeId, Span, Time};
 
 use super::Switch;
-use super::protect::tell;
+use super::messages::tell;
 use crate::outgoing::Output;
 use crate::protection::Carried;
 use crate::traffic::{Answer, Question};

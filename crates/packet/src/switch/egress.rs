@@ -1,6 +1,6 @@
 //! Hands the host the packets that have reached this node.
 
-use neap_core::{NodeId, PathLabel, Time};
+use neap_core::{NodeId, Time};
 
 use super::Switch;
 use crate::fate::Fate;
@@ -23,11 +23,14 @@ impl Switch {
         output: &mut impl Output,
     ) -> Fate {
         let (header, ingress, relays) = (packet.header, packet.ingress(sender), packet.relays());
+        if header.is_sealed {
+            return Fate::Unopened;
+        }
         let Ok(mut inner) = IpPacket::parse(packet.inner) else { return Fate::Malformed };
-        if header.is_sealed || header.options.has_unknown_critical() {
+        if header.options.has_unknown_critical() {
             return Fate::Malformed;
         }
-        if header.path == PathLabel::UNKNOWN && Carried::is_in(&inner) {
+        if Carried::is_in(&header, &inner) {
             self.open_carrier(now, view, ingress, &inner, output);
             return Fate::Ignored;
         }
@@ -42,7 +45,7 @@ impl Switch {
     /// Acts on a packet that is only a message to this node.
     #[cold]
     fn open_carrier(
-        &self,
+        &mut self,
         now: Time,
         view: View<'_>,
         from: NodeId,
@@ -57,6 +60,10 @@ impl Switch {
                 self.answer(now, view, (from, address), rest, output)
             }
             Some((Carried::Answers, rest)) => self.take_answers(now, from, rest),
+            Some((Carried::Expired(v4, v6), rest)) => {
+                _ = self.answer_expired(now, view, (from, v4, v6), rest, output)
+            }
+            Some((Carried::Letter, rest)) => view.keys.into_iter().for_each(|keys| keys.post(from, rest)),
             None => {}
         }
     }

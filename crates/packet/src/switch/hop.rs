@@ -1,6 +1,7 @@
 //! Chooses the link that a packet leaves by, and the slots that it leaves with.
 
 use neap_core::{EpochTag, LinkId, NodeId, Table, Verdict};
+use neap_sealing::SealingKey;
 
 use crate::fate::Fate;
 use crate::header::{Header, ShortTag, Slots, Trail};
@@ -53,16 +54,24 @@ impl<'a> Hop<'a> {
         }
     }
 
-    /// The packet with which this node starts on the hop.
+    /// The packet with which this node starts on the hop. It is sealed if there is a key.
     #[inline(always)]
     pub fn start(
         self,
         table: &Table,
         header: Header<'a>,
         tenancy: Tenancy,
-        payload: &'a [u8],
+        (payload, key): (&'a [u8], Option<&'a SealingKey>),
     ) -> Outgoing<'a> {
-        let header = Header { tag: self.tag, ..header };
-        Outgoing { header, ingress: table.me(), tenancy, trail: Trail::default(), slots: self.slots, payload }
+        let header = Header { tag: self.tag, is_sealed: key.is_some(), ..header };
+        Outgoing {
+            header,
+            ingress: table.me(),
+            tenancy,
+            trail: Trail::default(),
+            slots: self.slots,
+            payload,
+            key,
+        }
     }
 }

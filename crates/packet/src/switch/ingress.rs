@@ -39,14 +39,20 @@ impl Switch {
             Err(Fate::NoRoute) if self.recorder.holds(&inner) => return Fate::Ignored,
             Err(fate) => return fate,
         };
+        let key = match view.key_for(dest) {
+            Ok(key) => key,
+            Err(fate) => return fate,
+        };
         if !tenancy.is_none() {
             self.recorder.allow_errors(&inner);
         }
         let dissection = Dissection::of(&inner);
         let detours = view.table.detours(dest);
         let mut placed = self.recorder.place(now, dest, &dissection, tenancy, detours);
-        let mut protection =
-            placed.class.is_protected().then(|| self.protect(now, view, &mut placed, &inner));
+        let mut protection = placed
+            .class
+            .is_protected()
+            .then(|| self.protect(now, view, &mut placed, (&inner, key.is_some())));
         let hop = Hop::first(view.table, dest, placed.links);
         if !placed.links.is_empty() {
             self.recorder.count_detour(hop.is_ok_and(|hop| hop.on_detour));
@@ -77,9 +83,9 @@ impl Switch {
             flow: self.recorder.label_flow(&dissection),
             tenant: tenancy.number,
             options,
-            is_sealed: false,
+            is_sealed: key.is_some(),
         };
-        let packet = hop.start(view.table, header, tenancy, inner.bytes());
+        let packet = hop.start(view.table, header, tenancy, (inner.bytes(), key));
         let size = self.send(now, hop.link, &packet, output);
         self.recorder.count_tenant(tenancy, size);
         self.recorder.count_flow(now, placed, &dissection, size);
@@ -116,7 +122,7 @@ impl Switch {
         {
             self.recorder.count_detour(true);
             blank.replace_payload(now.0);
-            output.send(hop.link, &hop.start(view.table, header, model.tenancy, blank.bytes()));
+            output.send(hop.link, &hop.start(view.table, header, model.tenancy, (blank.bytes(), model.key)));
         }
     }
 

@@ -23,6 +23,11 @@ pub fn is_needed(port: &Port) -> bool {
     !port.capabilities.has(Capabilities::RELAY_HEADER)
 }
 
+/// Such a neighbour would drop a sealed packet, and would not keep a rule about paths.
+pub fn can_carry(header: &Header<'_>) -> bool {
+    header.rule == Rule::AnyPath && !header.is_sealed
+}
+
 /// Whether a datagram is a data packet in the old layout. Today's has the priority 3 there, which does not exist.
 #[inline]
 pub fn is_old(datagram: &[u8]) -> bool {
@@ -30,13 +35,11 @@ pub fn is_old(datagram: &[u8]) -> bool {
 }
 
 /// Gives in the old layout a datagram that `sender` sends in the epoch of this `tag`. One that was made in another epoch
-/// stays stale. There is none for a sealed packet, nor for one with a rule about paths, which the neighbour would not keep.
+/// stays stale. There is none for a packet that the neighbour [cannot carry](can_carry).
 #[cold]
 pub fn to_old(datagram: &mut [u8], sender: NodeId, tag: EpochTag) -> Option<Vec<u8>> {
     let mut out = Vec::with_capacity(datagram.len());
-    let packet = DataPacket::parse(datagram)
-        .ok()
-        .filter(|it| it.header.rule == Rule::AnyPath && !it.header.is_sealed)?;
+    let packet = DataPacket::parse(datagram).ok().filter(|it| can_carry(&it.header))?;
     let (header, trail, waypoints) = (packet.header, packet.trail(sender), packet.slots.waypoints());
     let flag = if header.options.is_empty() { 0 } else { HAS_OPTIONS };
     out.push(DATA + waypoints.clone().count() as u8);
@@ -54,7 +57,23 @@ pub fn to_old(datagram: &mut [u8], sender: NodeId, tag: EpochTag) -> Option<Vec<
     Some(out)
 }
 
+/// A datagram that has come from `sender`, as a daemon leaves it to the next. It takes the old layout if it can, as that names
+/// its sender, and either version can take it over. Any other gets its sender's id at the end.
+pub fn to_inherit(mut datagram: Vec<u8>, sender: NodeId) -> Vec<u8> {
+    to_old(&mut datagram, sender, EpochTag(0))
+        .unwrap_or_else(|| [&datagram[..], &sender.0.to_be_bytes()].concat())
+}
+
 impl Switch {
+    /// The reverse of [`to_inherit`].
+    pub fn inherit(&mut self, datagram: &mut [u8]) -> Option<(NodeId, Vec<u8>)> {
+        if is_old(datagram) {
+            return self.translate_old(datagram);
+        }
+        let (datagram, &sender) = datagram.split_last_chunk()?;
+        Some((NodeId(u16::from_be_bytes(sender)), datagram.into()))
+    }
+
     /// Gives the sender of a datagram that [is old](is_old), and the datagram as today's ingress would have made it.
     #[cold]
     pub fn translate_old(&mut self, datagram: &mut [u8]) -> Option<(NodeId, Vec<u8>)> {

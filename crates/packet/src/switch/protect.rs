@@ -1,10 +1,11 @@
 //! What the switch does for protected packets, at the ingress and at the egress.
 //! [`Sessions`](crate::Sessions) keeps their state.
 
-use neap_core::{LinkId, NodeId, Priority, Protection, Time};
+use neap_core::{LinkId, NodeId, Protection, Time};
 
 use super::Switch;
 use super::hop::Hop;
+use super::messages::tell;
 use crate::fate::Fate;
 use crate::header::{DataPacket, Header, Slots};
 use crate::ip::IpPacket;
@@ -20,14 +21,6 @@ fn protection(view: View<'_>, dest: NodeId) -> Option<&Protection> {
     view.table.detours(dest)?.copies()
 }
 
-/// Sends a message and its `rest` to another node. It is no sender's traffic, so it is not metered as such.
-pub(super) fn tell(view: View<'_>, dest: NodeId, message: Carried, rest: &[u8], output: &mut impl Output) {
-    if let Ok(hop) = Hop::first(view.table, dest, &[]) {
-        let header = Header { priority: Priority::High, ..Header::plain(dest) };
-        output.send(hop.link, &hop.start(view.table, header, Tenancy::NONE, &message.wrap(rest)));
-    }
-}
-
 /// The ingress.
 impl Switch {
     /// Gives the options of a packet of a protected class. If its own path leads nowhere, it takes that of the copies.
@@ -38,7 +31,7 @@ impl Switch {
         now: Time,
         view: View<'a>,
         placed: &mut Placement<'a>,
-        inner: &IpPacket<'_>,
+        (inner, is_sealed): (&IpPacket<'_>, bool),
     ) -> OptionsBuffer {
         let (dest, protection) = (placed.dest, protection(view, placed.dest));
         let has_way = Hop::first(view.table, dest, placed.links).is_ok();
@@ -46,8 +39,9 @@ impl Switch {
             placed.links = links;
         }
         let has_paths = protection.is_some() && has_way;
-        // Checksums also seem wrong if they cover more than we read, such as the last stop of a routing header.
-        let is_unchecked = has_paths && inner.is_damaged();
+        // A seal shows damage by itself. Checksums also seem wrong if they cover more than we read, such as the last stop
+        // of a routing header.
+        let is_unchecked = has_paths && (is_sealed || inner.is_damaged());
         let (request, sequence) =
             self.recorder.sessions().outbound.next(now, (dest, placed.class), has_paths);
         if let Some(detours) = view.table.detours(dest).filter(|_| sequence.is_none() && has_way)
@@ -83,7 +77,9 @@ impl Switch {
                 let (&link, rest) = links.split_first().filter(|(_, rest)| rest.len() <= Slots::MOST)?;
                 let copy = Outgoing { header, slots: Slots::Chosen(rest), ..*original };
                 let mut datagram = Vec::with_capacity(size);
-                copy.encode(&mut datagram);
+                // It is sealed only as it leaves.
+                Outgoing { header: Header { is_sealed: false, ..header }, key: None, ..copy }
+                    .encode(&mut datagram);
                 let is_kept = self.recorder.sessions().delayed.add(now, DelayedCopy { link, datagram });
                 return is_kept.then(|| (size + copy.size()).saturating_sub(original.size()));
             }
@@ -118,6 +114,7 @@ impl Switch {
         output: &mut impl Output,
     ) -> Option<usize> {
         let hop = Hop::first(view.table, header.dest, links).ok().filter(|hop| hop.on_detour)?;
+        let payload = (payload, view.key_for(header.dest).ok()?);
         // Copies use only what all tenants leave of a tunnel.
         Some(self.send(now, hop.link, &hop.start(view.table, header, Tenancy::NONE, payload), output))
     }

@@ -1,4 +1,4 @@
-//! Passes a packet on by its header alone. Only one whose TTL may have run out is looked into.
+//! Passes a packet on by its header alone. Only an unsealed one whose TTL may have run out is looked into.
 
 use neap_core::{LinkId, NodeId, Time};
 use neap_header::LARGE_TTL;
@@ -13,10 +13,11 @@ use crate::ip::IpPacket;
 use crate::outgoing::{Outgoing, Output};
 use crate::view::View;
 
-/// The TTL at the ingress. A large one is only in the packet itself.
+/// The TTL at the ingress. A large one is only in the packet itself, and if that is sealed only the trail's length limits it.
 #[cold]
 fn whole_ttl(packet: &mut DataPacket<'_>) -> u8 {
     match packet.header.ttl {
+        LARGE_TTL if packet.header.is_sealed => u8::MAX,
         LARGE_TTL => IpPacket::parse(packet.inner).map_or(LARGE_TTL, |inner| inner.ttl()),
         ttl => ttl,
     }
@@ -61,29 +62,36 @@ impl Switch {
                     trail,
                     slots,
                     payload: packet.inner,
+                    key: None,
                 };
                 self.send(now, link, &packet, output);
                 Fate::Relayed
             }
-            Err(Refusal::Expired) => self.expire(now, view, packet, output),
+            Err(Refusal::Expired) => self.expire(now, view, sender, packet, output),
             Err(Refusal::NoRoute | Refusal::Strays) => Fate::NoRoute,
             Err(Refusal::Revisit) => Fate::Revisit,
         }
     }
 
-    /// Drops a packet whose TTL has run out, and tells its sender.
+    /// Drops a packet whose TTL has run out, and tells its sender. A node that requires sealing believes nothing
+    /// that an unsealed packet says of that.
     #[cold]
     fn expire(
         &mut self,
         now: Time,
         view: View<'_>,
+        sender: NodeId,
         packet: DataPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
         let (header, relays) = (packet.header, packet.relays());
-        if !header.options.is_copy()
+        if header.options.is_copy() || !self.errors.allow(now) {
+            return Fate::Expired;
+        }
+        if header.is_sealed {
+            Self::return_expired(view, sender, &packet, output);
+        } else if view.accepts_plain()
             && let Ok(mut inner) = IpPacket::parse(packet.inner)
-            && self.errors.allow(now)
         {
             inner.catch_up(relays, header.tos);
             if icmp::answer(icmp::TIME_EXCEEDED, &inner, view.addresses, &mut self.error) {

@@ -158,8 +158,14 @@ impl Recorder {
             _ => {}
         }
         self.traffic.ends.arrived_flows.note(now, flow.digest());
+        self.note_expiry(now, ingress, packet);
+    }
+
+    /// Notes a packet for the host, if it says that one of the host's has expired at that node or behind it.
+    #[inline]
+    pub(crate) fn note_expiry(&self, now: Time, node: NodeId, packet: &IpPacket<'_>) {
         if let Some(expired) = icmp::expired_packet(packet) {
-            self.traffic.blocks.sent.expiries.hear(now, ingress, expired);
+            self.traffic.blocks.sent.expiries.hear(now, node, expired);
         }
     }
 }

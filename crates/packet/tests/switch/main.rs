@@ -10,6 +10,7 @@ mod extended;
 mod legacy;
 mod mesh;
 mod queue;
+mod sealing;
 mod sources;
 mod tenants;
 mod weights;

@@ -6,8 +6,9 @@ use std::sync::{Arc, LazyLock};
 
 use neap_core::{Arrival, Count, LinkId, Metric, NoTraffic, NodeId, Record, Router, Table, Time};
 use neap_packet::{
-    DataPacket, Directory, Fate, IpPacket, Outgoing, Output, PrefixTable, Switch, Traffic, View,
+    DataPacket, Directory, Fate, IpPacket, Outgoing, Output, PrefixTable, Switch, Traffic, View, sealed,
 };
+use neap_sealing::Keyring;
 
 pub const OUTER_HEADERS: usize = 48;
 
@@ -26,6 +27,10 @@ impl Output for Seen {
         packet.size() + OUTER_HEADERS
     }
 
+    fn await_key(&mut self, _: NodeId, _: &[u8]) {
+        unreachable!("no key is missing");
+    }
+
     fn deliver(&mut self, packet: &IpPacket<'_>) {
         self.0.push((None, packet.bytes().to_vec()));
     }
@@ -35,14 +40,34 @@ pub struct Mesh {
     nodes: Vec<(Table, PrefixTable, [IpAddr; 2])>,
     /// For each node's links, the node at the far end and its number for the link.
     far_ends: Vec<Vec<(usize, LinkId)>>,
+    /// It is empty unless the nodes seal.
+    keys: Vec<Arc<Keyring>>,
 }
 
 /// The ring 1 - 2 - 3 - 4 - 5 - 1, with a chord from 2 to 4.
-pub static RING: LazyLock<Mesh> =
-    LazyLock::new(|| Mesh::new(5, &[(1, 2), (2, 3), (3, 4), (4, 5), (5, 1), (2, 4)]));
+pub static RING: LazyLock<Mesh> = LazyLock::new(ring);
+
+pub fn ring() -> Mesh {
+    Mesh::new(5, &[(1, 2), (2, 3), (3, 4), (4, 5), (5, 1), (2, 4)])
+}
 
 fn addresses(node: u16) -> [IpAddr; 2] {
     [format!("10.0.0.{node}"), format!("fd00::{node}")].map(|address| address.parse().unwrap())
+}
+
+/// The packet in which one node sends another this message.
+pub fn carrier(message: &[u8]) -> Vec<u8> {
+    [&[0x45, 0], &(28 + message.len() as u16).to_be_bytes(), &[0; 24][..], message].concat()
+}
+
+/// Gives the node a datagram from this link, as the forwarding plane does.
+pub fn take(switch: &mut Switch, view: View<'_>, link: LinkId, datagram: &mut [u8], seen: &mut Seen) -> Fate {
+    let taken = Switch::admit(view, link, datagram).map(|(sender, _)| sender).and_then(|sender| {
+        let datagram =
+            if Switch::must_open(view, datagram) { Switch::open(view, sender, datagram)? } else { datagram };
+        Ok(switch.transit(Time(0), view, sender, DataPacket::parse(datagram).unwrap(), seen))
+    });
+    taken.unwrap_or_else(|fate| fate)
 }
 
 impl Mesh {
@@ -74,12 +99,25 @@ impl Mesh {
             directory.refresh(Time(0), |_| Metric(1), |_, _| {});
             (router.table().clone(), directory.table().clone(), addresses(router.table().me().0))
         };
-        Self { nodes: routers.iter().map(node).collect(), far_ends }
+        Self { nodes: routers.iter().map(node).collect(), far_ends, keys: Vec::new() }
+    }
+
+    /// The same network, in which all nodes require sealing and have keys for each other.
+    pub fn sealed(self) -> Self {
+        let nodes = Vec::from_iter(self.nodes.iter().map(|(table, ..)| table.me()));
+        Self { keys: neap_sealing::testing::keyrings(&nodes), ..self }
     }
 
     pub fn view(&self, node: usize) -> View<'_> {
         let (table, prefixes, addresses) = &self.nodes[node - 1];
-        View { table, prefixes, addresses, tcp_mtu: 1320, keys: None }
+        View { table, prefixes, addresses, tcp_mtu: 1320, keys: self.keys.get(node - 1).map(|it| &**it) }
+    }
+
+    /// Has node 1 send any bytes to a node, with a true seal, and [follows](Self::follow) them.
+    pub fn follow_own(&self, dest: NodeId, packet: &[u8], traffic: &Arc<Traffic>) {
+        let mut seen = Seen::default();
+        Switch::send_own(self.view(1), dest, packet, &mut seen);
+        self.follow(seen.0.remove(0).1, traffic);
     }
 
     /// Has node 1 put any datagram on its first link, with the right tag, and follows it and any ICMP error.
@@ -96,22 +134,21 @@ impl Mesh {
             assert!(!visited.contains(&node), "it came to {node} again: {journey:?}");
             visited.push(node);
             let (view, mut switch) = (self.view(node), Switch::new(traffic.clone()));
-            let fate = Switch::admit(view, at.1, &mut datagram).map_or_else(
-                |fate| fate,
-                |(sender, packet)| switch.transit(Time(0), view, sender, packet, &mut seen),
-            );
+            let fate = take(&mut switch, view, at.1, &mut datagram.clone(), &mut seen);
             switch.flush();
-            // An egress may answer a protected packet with one short message.
+            // An egress may answer a protected packet with one short message, and a carrier with another.
             let is_answer = |it: &Sent| it.0.is_some() && !matches!(fate, Fate::Relayed | Fate::Expired);
             if let Some(answer) = seen.0.iter().position(is_answer) {
                 let asked = DataPacket::parse(&mut datagram).unwrap().header;
-                assert!(asked.options.is_protected() && seen.0.remove(answer).1.len() < 72);
+                let (size, is_carrier) = (seen.0.remove(answer).1.len(), fate == Fate::Ignored);
+                assert!(is_carrier || asked.options.is_protected() && size < 72 + sealed::OVERHEAD);
             }
             assert!(seen.0.len() <= 1 && journey.len() < 2 * self.nodes.len());
             journey.push((node, arrived, fate));
             let Some((Some(link), mut sent)) = seen.0.pop() else { return journey };
             if fate == Fate::Expired {
-                assert!(IpPacket::parse(DataPacket::parse(&mut sent).unwrap().inner).is_ok());
+                let answer = DataPacket::parse(&mut sent).unwrap();
+                assert!(answer.header.is_sealed || IpPacket::parse(answer.inner).is_ok());
                 visited = vec![node];
             } else {
                 let (mut arrived, size) = (journey[journey.len() - 1].1.clone(), sent.len());

@@ -63,6 +63,10 @@ impl Output for Paced {
         packet.size() + OVERHEAD
     }
 
+    fn await_key(&mut self, _: NodeId, _: &[u8]) {
+        unreachable!("no key is missing");
+    }
+
     fn deliver(&mut self, _: &IpPacket<'_>) {
         unreachable!()
     }

@@ -176,6 +176,10 @@ fn later_fragments_belong_to_the_tenant_of_the_firsts_vni() {
             packet.size()
         }
 
+        fn await_key(&mut self, _: NodeId, _: &[u8]) {
+            unreachable!("no key is missing");
+        }
+
         fn deliver(&mut self, _: &IpPacket<'_>) {}
     }
     let (traffic, mut switch) = switch_with(&[Tenant { vnis: vec![5..=5], ..tenant("a", &[], &[]) }]);

@@ -85,8 +85,8 @@ impl Filler<'_> {
             return;
         }
         let fate = self.ingress(packet, switch);
-        if fate == Fate::NoRoute {
-            if self.awaits_route(packet, switch) {
+        if matches!(fate, Fate::NoRoute | Fate::NoKey) {
+            if fate == Fate::NoKey || self.awaits_route(packet, switch) {
                 return self.wait(fate, Source::Host, packet, switch);
             }
             switch.count_unsent(self.now, self.snapshot.view(), packet);
@@ -120,9 +120,10 @@ impl Filler<'_> {
     }
 
     /// Takes the copies of protected packets that have been held back for long enough, and the packets whose
-    /// anycast node has been found.
+    /// anycast node has been found. Sends this node's own packets too.
     pub fn take_delayed(&mut self, switch: &mut Switch) {
         self.packets += switch.send_delayed(self.now, self.snapshot.view(), self);
+        Switch::send_letters(self.snapshot.view(), self);
         switch.probe_exits(self.snapshot.view(), self);
         for mut packet in switch.inquire(self.now, self.snapshot.view(), self) {
             self.take_from_host(&mut packet, switch);
@@ -153,6 +154,11 @@ impl Output for Filler<'_> {
             return size;
         };
         let port = self.snapshot.table.port(link);
+        let is_old = port.as_ref().is_some_and(legacy::is_needed);
+        if is_old && !legacy::can_carry(&packet.header) {
+            bump(&self.plane.totals.send_drops, 1);
+            return size;
+        }
         if let Some(limit) = tunnel.limit.filter(|&limit| size > limit)
             && let Some(squeezed) = port.and_then(|port| packet.squeezed(limit, port.neighbour))
         {
@@ -163,7 +169,7 @@ impl Output for Filler<'_> {
         let is_held = pace.is_some_and(|pace| pace < UNHINDERED);
         if is_held {
             packet.encode(held.add());
-        } else if port.as_ref().is_some_and(legacy::is_needed) {
+        } else if is_old {
             let mut datagram = Vec::with_capacity(size);
             packet.encode(&mut datagram);
             outbox.push_written(table, tunnel, &mut datagram);
@@ -183,5 +189,9 @@ impl Output for Filler<'_> {
 
     fn deliver(&mut self, packet: &IpPacket<'_>) {
         self.batch.joiner.push(packet);
+    }
+
+    fn await_key(&mut self, dest: NodeId, packet: &[u8]) {
+        self.wait_own(dest, packet);
     }
 }

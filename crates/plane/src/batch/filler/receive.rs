@@ -186,6 +186,13 @@ impl Filler<'_> {
             return false;
         }
         let view = self.snapshot.view();
+        let datagram = match Switch::must_open(view, datagram) {
+            true => match self.open(origin, datagram, switch) {
+                Ok(opened) => opened,
+                Err(has_crossed) => return has_crossed,
+            },
+            false => datagram,
+        };
         if self.plane.waiting.may_be_ahead(self.snapshot)
             && let Ok((sender, packet)) = Switch::admit(view, origin.link, datagram)
             && !packet.header.options.is_copy()
@@ -206,6 +213,29 @@ impl Filler<'_> {
         false
     }
 
+    /// Opens a packet for this node. If that is not for now, it deals with the packet, and fails with whether that counts as
+    /// having crossed the link. An altered one does, since any relay may have done it.
+    #[inline(never)]
+    fn open<'a>(
+        &mut self,
+        origin: &Origin<'_>,
+        datagram: &'a mut [u8],
+        switch: &mut Switch,
+    ) -> Result<&'a mut [u8], bool> {
+        let view = self.snapshot.view();
+        let (sender, is_of_epoch) = match Switch::admit(view, origin.link, datagram) {
+            Ok((sender, _)) => (Ok(sender), true),
+            Err(fate) => (self.late_sender(origin, datagram).ok_or(fate), false),
+        };
+        if sender == Err(Fate::Stale) && self.takes_early(origin, datagram, switch) {
+            return Err(true);
+        }
+        sender.and_then(|sender| Switch::open(view, sender, datagram)).map_err(|fate| {
+            self.count(fate);
+            is_of_epoch
+        })
+    }
+
     #[inline]
     fn count_or_wait(&mut self, fate: Fate, sender: NodeId, datagram: &mut [u8], switch: &mut Switch) {
         // Data outruns the record that announces its source, which is fetched hop by hop.
@@ -223,12 +253,17 @@ impl Filler<'_> {
     /// present table, and does not count for the link's next epoch.
     #[cold]
     fn takes_late(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
+        let Some(sender) = self.late_sender(origin, datagram) else { return false };
         let Ok(packet) = DataPacket::parse(datagram) else { return false };
-        let sender = self.snapshot.awaited.sender_before_goodbye(origin.link, packet.header.tag, origin.at);
-        let Some(sender) = sender else { return false };
         let fate = self.transit(origin.at, sender, packet, switch);
         self.count_or_wait(fate, sender, datagram, switch);
         true
+    }
+
+    #[cold]
+    fn late_sender(&self, origin: &Origin<'_>, datagram: &mut [u8]) -> Option<NodeId> {
+        let tag = DataPacket::parse(datagram).ok()?.header.tag;
+        self.snapshot.awaited.sender_before_goodbye(origin.link, tag, origin.at)
     }
 
     /// A neighbour sends what it has held for a restart as soon as it has a new epoch, which is before we have it. Such

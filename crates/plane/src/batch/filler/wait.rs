@@ -1,9 +1,10 @@
-//! Decides which packets wait for a route or a record, and tries them again.
+//! Decides which packets wait for a route, a record or a key, and tries them again.
 
 use neap_core::NodeId;
 use neap_packet::{DataPacket, Fate, IpPacket, Switch};
 
 use super::Filler;
+use crate::awaited::RESTART_WAIT;
 use crate::line::{Packet, Source};
 use crate::plane::Plane;
 use crate::snapshot::Snapshot;
@@ -20,10 +21,26 @@ fn note_foreign_source(plane: &Plane, packet: &mut Packet) {
     }
 }
 
+/// Makes a packet that came before its link's epoch into one like any other, once that epoch has begun.
+fn admit_early(snapshot: &Snapshot, packet: &mut Packet) -> Result<(), Fate> {
+    if let Source::Early(link) = packet.source
+        && snapshot.table.port(link).is_some()
+    {
+        let (sender, _) = Switch::admit(snapshot.view(), link, &mut packet.bytes)?;
+        if Switch::must_open(snapshot.view(), &packet.bytes) {
+            let mut opened = Switch::open(snapshot.view(), sender, &mut packet.bytes)?.to_vec();
+            packet.bytes.clear();
+            packet.bytes.append(&mut opened);
+        }
+        packet.source = Source::Tunnel(sender);
+    }
+    Ok(())
+}
+
 impl Filler<'_> {
     /// Has a datagram that the last daemon had admitted go on waiting.
     pub fn take_inherited(&mut self, datagram: &mut [u8], switch: &mut Switch) {
-        if let Some((sender, mut datagram)) = switch.translate_old(datagram) {
+        if let Some((sender, mut datagram)) = switch.inherit(datagram) {
             self.wait(Fate::NoRoute, Source::Tunnel(sender), &mut datagram, switch);
         }
     }
@@ -33,20 +50,18 @@ impl Filler<'_> {
         let (snapshot, now) = (self.snapshot, self.now);
         let (fates, expired) = lines.serve(now, snapshot, |packet| {
             switch.set_times(packet.since, now);
+            if let Err(fate) = admit_early(snapshot, packet) {
+                return fate;
+            }
             let was_refused = packet.fate == Fate::ForeignSource;
             let mut relay = |is_direct: bool| {
-                let admitted = match packet.source {
+                let sender = match packet.source {
                     Source::Host => return self.ingress(&mut packet.bytes, switch),
-                    Source::Tunnel(sender) => DataPacket::parse(&mut packet.bytes)
-                        .map(|it| (sender, it))
-                        .map_err(|_| Fate::Malformed),
-                    Source::Early(link) if snapshot.table.port(link).is_none() => Err(Fate::NoRoute),
-                    Source::Early(link) => Switch::admit(snapshot.view(), link, &mut packet.bytes),
+                    Source::Own(dest) => return Switch::send_own(snapshot.view(), dest, &packet.bytes, self),
+                    Source::Tunnel(sender) => sender,
+                    Source::Early(_) => return Fate::NoRoute,
                 };
-                let (sender, packet) = match admitted {
-                    Ok(admitted) => admitted,
-                    Err(fate) => return fate,
-                };
+                let Ok(packet) = DataPacket::parse(&mut packet.bytes) else { return Fate::Malformed };
                 if was_refused {
                     return switch.redeliver(now, snapshot.view(), sender, packet, self);
                 }
@@ -125,6 +140,17 @@ impl Filler<'_> {
         }
     }
 
+    /// Has a packet of this node's own wait for a key.
+    pub(super) fn wait_own(&mut self, dest: NodeId, packet: &[u8]) {
+        let (fate, source, mut bytes) = (Fate::NoKey, Source::Own(dest), packet.to_vec());
+        let key = self.plane.waiting.key(self.snapshot.table.me(), source, &mut bytes, Some(dest));
+        let (since, until) = (self.now, self.now + RESTART_WAIT);
+        let packet = Packet { since, until, fate, source, dest: Some(dest), has_arrived: false, bytes };
+        if !self.plane.waiting.add(self.now, key, packet, self.snapshot) {
+            self.count(fate);
+        }
+    }
+
     /// Has a packet wait if earlier ones between its hosts still do. Says whether it waits.
     #[cold]
     pub(super) fn queues_behind(&self, source: Source, bytes: &mut [u8], switch: &mut Switch) -> bool {
@@ -146,7 +172,11 @@ impl Filler<'_> {
             _ => DataPacket::parse(bytes).ok().map(|packet| packet.header.dest),
         };
         let has_arrived = source != Source::Host && dest == Some(table.me());
-        let until = self.now + awaited.patience(self.now, source == Source::Host || has_arrived, dest);
+        let patience = match fate {
+            Fate::NoKey => RESTART_WAIT,
+            _ => awaited.patience(self.now, source == Source::Host || has_arrived, dest),
+        };
+        let until = self.now + patience;
         Packet { since: self.read, until, fate, source, dest, has_arrived, bytes: bytes.into() }
     }
 }
