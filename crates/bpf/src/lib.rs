@@ -1,13 +1,16 @@
 //! The program that relays packets in the kernel, and the memory that it shares with the daemon.
 //!
-//! `neap-relay` compiles this crate a second time, with `--cfg bpf`, to get the program. The daemon links only the layouts.
-//! So there are no dependencies but the header's, and nothing that the program calls may panic.
+//! `neap-relay` compiles this crate a second time, with `--cfg bpf`, to get the program. The daemon links only the layouts
+//! and the [`hop`] format. So there are no dependencies but the header's, and nothing that the program calls may panic.
 
 #![no_std]
 
+pub mod built_in;
+pub mod hop;
 #[cfg(any(bpf, clippy))]
 mod program;
 pub mod records;
+mod siphash;
 mod state;
 
 pub use state::{Address, Counter, End, HELD, LINKS, Link, NO_LINK, State};
@@ -21,6 +24,8 @@ pub const MARK: u32 = 78;
 pub const FINGERPRINTED: usize = 160;
 /// The IPv6 and UDP headers around every datagram.
 pub const OUTER_HEADERS: usize = 48;
+/// What the meters add to that for each datagram of a built-in tunnel. It is the most that any of its formats takes.
+pub const BUILT_IN_OVERHEAD: usize = 51;
 
 /// The hop limit of a datagram that the neighbour is to relay, from a hash of its way.
 ///

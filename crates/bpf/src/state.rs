@@ -54,13 +54,16 @@ impl State {
 /// the neighbour whom its trail was checked for.
 #[derive(Clone, Copy, Default)]
 pub struct End {
-    /// The index of the interface. Zero means that the program leaves this direction alone.
+    /// The index of the interface, or [`End::BUILT_IN`]. Zero means that the program leaves this direction alone.
     pub device: u32,
     pub neighbour: u16,
     pub tag: u16,
 }
 
 impl End {
+    /// The device of a built-in tunnel. Its key decides who can read a packet, whichever interface that leaves by.
+    pub const BUILT_IN: u32 = u32::MAX;
+
     pub const fn pack(self) -> u64 {
         (self.device as u64) << 32 | (self.neighbour as u64) << 16 | self.tag as u64
     }
@@ -148,7 +151,7 @@ struct Stamp {
 }
 
 impl Link {
-    /// So many bytes at the start of a control packet tell it from the others that are on their way.
+    /// So many bytes at the start of a control packet, or of its encrypted message, tell it from the others that are on their way.
     pub const STAMPED_BYTES: usize = 24;
 
     fn stamp_of(&self, start: &[u8; Self::STAMPED_BYTES]) -> (u64, &Stamp) {

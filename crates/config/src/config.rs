@@ -78,7 +78,7 @@ pub struct Config {
     /// One forwarding thread never sleeps, which spares each packet on a quiet node a wake-up of about 15 µs. It
     /// is off by default because it takes a whole core. Turn it on where one is spare. See `journal/af-xdp.md`.
     pub busy_poll: bool,
-    /// The kernel relays between `interface` tunnels, where the host allows that.
+    /// The kernel relays what it can, where the host allows that.
     pub kernel_relay: bool,
     /// In order: the first that matches a flow wins.
     pub classes: Vec<Class>,

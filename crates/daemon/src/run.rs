@@ -87,7 +87,12 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let metrics = metrics_listener(config.metrics)?;
     let plane = Arc::new(Plane::new(Snapshot::empty(&config), sockets.clone(), inbox.clone()));
     plane.listen(&config)?;
-    let relay = loader.start(plane.clone(), attachments, reason_against_kernel_relay(&config));
+    let relay = loader.start(
+        plane.clone(),
+        attachments,
+        reason_against_kernel_relay(&config),
+        built_in_links(&config),
+    );
     let history_dir = config.state_dir.as_ref().map(|dir| dir.join(neap_config::history_dir(config.id)));
     let history = Arc::new(Archive::new(history_dir.as_deref()));
     let daemon =
@@ -147,6 +152,13 @@ fn reason_against_kernel_relay(config: &Config) -> Option<&'static str> {
         Config { xdp: Xdp::Both, .. } => Some("xdp = \"both\" takes the packets first"),
         _ => None,
     }
+}
+
+/// For how many links the kernel's relay gets room as built-in tunnels. It relays only sealed packets on those, and only a node
+/// that takes a policy can come to have any. The room cannot grow while the daemon runs, so there is some to spare.
+fn built_in_links(config: &Config) -> usize {
+    let may_seal = config.encryption.key.is_some() && !config.policy_keys.is_empty();
+    if may_seal && config.transit { 2 * config.peers.len() + 64 } else { 0 }
 }
 
 /// Daemons in several network namespaces share the default path, so only a configured one is a must.

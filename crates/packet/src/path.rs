@@ -61,7 +61,7 @@ pub const MAX_MESSAGE: usize = 65_400;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
     pub tos: u8,
-    /// It is the host's default if there is none. Only IPv6 takes one.
+    /// It is the host's default if there is none.
     pub hop_limit: Option<u8>,
     pub stride: usize,
     pub bytes: Range<usize>,

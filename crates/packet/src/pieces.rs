@@ -14,7 +14,7 @@ use crate::malformed::Malformed;
 use crate::queue::STALE_AFTER;
 
 /// The kind, the datagram's number and length, the piece's index and the count of pieces.
-const HEADER: usize = 9;
+pub const HEADER: usize = 9;
 /// No tunnel is sent a longer datagram. It is more than any overlay MTU with the longest trail.
 pub const LONGEST: usize = 10_000;
 /// No datagram is cut for a lower limit.

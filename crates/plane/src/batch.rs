@@ -24,7 +24,7 @@ use crate::totals::bump;
 
 enum Arrived {
     Data { packets: usize, bytes: usize },
-    Control { path: Path, keys: u32, at: Time, bytes: Range<usize> },
+    Control { path: Path, keys: u32, relayed: Option<[u64; 2]>, at: Time, bytes: Range<usize> },
 }
 
 #[derive(Default)]
@@ -83,9 +83,11 @@ impl Batch {
             let tunnel = snapshot.tunnels.get(link).expect("it arrived by this snapshot");
             match arrived {
                 Arrived::Data { packets, bytes } => tunnel.meter.received.add(packets, bytes),
-                Arrived::Control { path, keys, at, bytes } => {
-                    let arrival =
-                        Arrival { at, data: tunnel.meter.note_control(&path, &self.bytes[bytes.clone()]) };
+                Arrived::Control { path, keys, relayed, at, bytes } => {
+                    let arrival = Arrival {
+                        at,
+                        data: tunnel.meter.note_control(&path, relayed, &self.bytes[bytes.clone()]),
+                    };
                     let (envelope, datagram) =
                         (Envelope { link, serial: tunnel.serial, path, keys, arrival }, &self.bytes[bytes]);
                     if !is_control(datagram) {

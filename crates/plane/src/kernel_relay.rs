@@ -6,19 +6,23 @@ use std::num::NonZero;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use foldhash::quality::FixedState;
+use neap_bpf::built_in::BuiltIn;
 use neap_bpf::records::{self, Relayed};
-use neap_bpf::{End, Link, PORT};
+use neap_bpf::{BUILT_IN_OVERHEAD, End, Link, PORT};
 use neap_core::{Arrival, Capabilities, Count, LinkId, NodeId, Priority, Table, Time, can_wait};
 use neap_header::Fixed;
 use neap_packet::Recorder;
 use neap_packet::path::{PLAIN, Path};
 
+use crate::hops::{self, SAVED};
 use crate::mailbox::Envelope;
 use crate::meter::LinkMeter;
 use crate::plane::Plane;
 use crate::snapshot::Snapshot;
 use crate::totals::bump;
 use crate::tunnel::Tunnel;
+
+const _: () = assert!(BUILT_IN_OVERHEAD == neap_tunnel::MOST_OVERHEAD);
 
 /// Why the kernel leaves a tunnel to the daemon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +38,12 @@ impl Tunnel {
         self.far_end.filter(|_| self.session.is_none()).map(|path| path.remote.scope_id())
     }
 
+    /// Tells the path that it now takes from any other, and from another peer's.
+    pub fn path_hash(&self) -> u64 {
+        let ends = self.far_end.map(|path| (path.remote, path.local, path.device, path.socket));
+        FixedState::default().hash_one((self.serial, ends))
+    }
+
     /// Has its counts include those in `link` from now on.
     pub fn share_counts(&self, link: &'static Link) {
         let LinkMeter { sent, received, in_kernel, .. } = &*self.meter;
@@ -45,15 +55,22 @@ impl Tunnel {
     }
 
     /// Lets the kernel take the tunnel's packets, and send by it while there is no queue to keep. After an error it does neither.
-    pub fn open_to_kernel(&self, table: &Table, link: &Link) -> Result<(), Hindrance> {
+    /// A built-in tunnel needs its part of the kernel's memory for those.
+    pub fn open_to_kernel(
+        &self,
+        table: &Table,
+        link: &Link,
+        built_in: Option<&BuiltIn>,
+    ) -> Result<(), Hindrance> {
         let port = table.port(self.link).ok_or(Hindrance::Down)?;
-        let device = self.device().ok_or(Hindrance::Encrypted)?;
+        let device = self.device().or(built_in.map(|_| End::BUILT_IN)).ok_or(Hindrance::Encrypted)?;
         let path = self.far_end.filter(|path| !path.remote.ip().is_multicast()).ok_or(Hindrance::Down)?;
         if !port.capabilities.has(Capabilities::RELAY_HEADER) {
             return Err(Hindrance::OldNeighbour);
         }
         link.remote.set(path.remote.ip().octets());
-        link.limit.store(self.limit.unwrap_or(0) as u32, Relaxed);
+        built_in.inspect(|built_in| built_in.way.wanted.store(self.path_hash(), Relaxed));
+        link.limit.store(self.limit.map_or(0, |limit| limit + self.saved_by_kernel()) as u32, Relaxed);
         link.copied_tos.store(self.copied.into(), Relaxed);
         self.share_barred_marks(link);
         let end =
@@ -70,13 +87,15 @@ impl Tunnel {
     /// differently. A host that has no relay in its own kernel takes its neighbours to have none, and makes longer runs.
     pub(crate) fn hop_limit_for(&self, datagram: &[u8]) -> Option<u8> {
         let from = End::unpack(self.meter.in_kernel.get()?.inbound.load(Relaxed));
-        let fixed = Fixed::read(*datagram.first_chunk()?)
-            .filter(|fixed| from.device != 0 && fixed.dest() != from.neighbour)?;
-        // All that a relay reads, and the length and the kind of the options, but not the flow.
-        let after =
-            datagram.get(Fixed::SIZE..fixed.options_offset() + 2 * usize::from(fixed.has_options()))?;
-        let hash = FixedState::default().hash_one((&datagram[..Fixed::SIZE - 2], fixed.rule() as u8, after));
-        Some(neap_bpf::hop_limit(hash))
+        let is_relayed = |fixed: Fixed| from.device != 0 && fixed.dest() != from.neighbour;
+        Fixed::read(*datagram.first_chunk()?)
+            .is_some_and(is_relayed)
+            .then(|| neap_bpf::hop_limit(hops::way(datagram)))
+    }
+
+    /// By how much the kernel's datagrams may exceed its limit, as those on a built-in tunnel are hop messages.
+    fn saved_by_kernel(&self) -> usize {
+        if self.session.is_some() { SAVED } else { 0 }
     }
 
     /// Whether its pace has ended, but its queue still has packets that the kernel would overtake.
@@ -91,35 +110,47 @@ impl Tunnel {
 }
 
 impl LinkMeter {
-    /// Takes note of a control packet that has come by this path and a socket. Gives the data that came before it.
-    pub(crate) fn note_control(&self, path: &Path, datagram: &[u8]) -> Count {
+    /// What the kernel had relayed from a built-in tunnel before this message, if its length is that of a control packet.
+    pub(crate) fn relayed_before(&self, message: &[u8]) -> Option<[u64; 2]> {
+        self.in_kernel.get().filter(|_| message.len() % 2 == 1).map(|link| link.relayed_before(message))
+    }
+
+    /// Takes note of a control packet that has come by this path and a socket. Gives the data that came before it, of which
+    /// the kernel's part may be known already.
+    pub(crate) fn note_control(&self, path: &Path, relayed: Option<[u64; 2]>, datagram: &[u8]) -> Count {
+        self.arrives_by.store(path.device.map_or(0, NonZero::get), Relaxed);
         // An interface may have several addresses. The kernel is to use the one that the neighbour knows us by.
         if let Some((link, local)) =
             self.in_kernel.get().zip(path.local.filter(Ipv6Addr::is_unicast_link_local))
         {
             link.local.set(local.octets());
         }
-        self.received.with(self.in_kernel.get().map_or([0; 2], |link| link.relayed_before(datagram)))
+        let relayed = relayed.or_else(|| Some(self.in_kernel.get()?.relayed_before(datagram)));
+        self.received.with(relayed.unwrap_or_default())
     }
 }
 
-/// The links that a batch has datagrams from, each with its device and the daemon's count of what it has received.
+/// The links that a batch has datagrams from, each with its inlet and the daemon's count of what it has received.
 #[derive(Default)]
-pub struct Heard(Vec<(&'static Link, u32, Count)>);
+pub struct Heard(Vec<(&'static Link, Inlet, Count)>);
+
+/// A link's socket, and the number by which that picks a receive queue for it: its interface's, or else its own.
+type Inlet = (u8, u32);
 
 impl Heard {
     pub(crate) fn add(&mut self, tunnel: &Tunnel) {
-        if let Some((&link, device)) = tunnel.meter.in_kernel.get().zip(tunnel.device()) {
-            self.0.pop_if(|&mut (_, last, _)| last == device);
-            self.0.push((link, device, tunnel.meter.received.with([0; 2])));
+        if let Some((&link, path)) = tunnel.meter.in_kernel.get().zip(tunnel.far_end) {
+            let inlet = (path.socket, tunnel.device().unwrap_or(tunnel.link.0.into()));
+            self.0.pop_if(|&mut (_, last, _)| last == inlet);
+            self.0.push((link, inlet, tunnel.meter.received.with([0; 2])));
         }
     }
 
     /// Tells the kernel that the daemon has caught up with these links. Call it once the batch is finished. `read_until`
-    /// gives the time before which all of a device's datagrams have been read, if the batch has moved that on.
-    pub fn report(&mut self, read_until: impl Fn(u32) -> Option<Time>) {
-        for (link, device, Count { packets, bytes }) in self.0.drain(..) {
-            if let Some(until) = read_until(device) {
+    /// gives the time before which all of an inlet's datagrams have been read, if the batch has moved that on.
+    pub fn report(&mut self, read_until: impl Fn(Inlet) -> Option<Time>) {
+        for (link, inlet, Count { packets, bytes }) in self.0.drain(..) {
+            if let Some(until) = read_until(inlet) {
                 link.received_by_daemon.set([packets, bytes]);
                 link.caught_up.store(until.0, Release);
             }
@@ -156,7 +187,7 @@ impl Snapshot {
     ) {
         let link = LinkId(sender.link);
         let Some(tunnel) = self.tunnels.get(link) else { return };
-        tunnel.note_size(longest as usize);
+        tunnel.note_size((longest as usize).saturating_sub(tunnel.saved_by_kernel()));
         if sender.ecn != 0 {
             // A mark that is in use gets tested, and the result must reach the kernel.
             tunnel.meter.marks.outer(sender.ecn);

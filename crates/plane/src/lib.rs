@@ -13,6 +13,7 @@ mod device_times;
 mod dscp_allowance;
 mod echo;
 mod forwarder;
+mod hops;
 mod kernel_relay;
 mod line;
 mod mailbox;

@@ -1,7 +1,7 @@
 //! The counters that forwarding writes and the control thread reads.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use neap_core::{
@@ -128,6 +128,8 @@ pub struct LinkMeter {
     pub carries: AtomicUsize,
     /// Until this time the link's receive queue counts as having lately refused data.
     pub shed_until: AtomicU64,
+    /// The interface that the last control packet came in by, or zero.
+    pub arrives_by: AtomicU32,
     /// Its part of the memory that is shared with the kernel's relay.
     pub(crate) in_kernel: OnceLock<&'static neap_bpf::Link>,
 }

@@ -4,15 +4,17 @@
 //! A packet is written once, to the place that it is sent from. It has headroom there, so it gains its frame and its
 //! seal where it lies.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::{LinkId, Table, Time};
 use neap_packet::bundle::{self, Bundle};
 use neap_packet::path::{MAX_MESSAGE, MAX_SEGMENTS, Run};
 use neap_packet::{DataPacket, contents, ecn, legacy, pieces};
-use neap_tunnel::{self as secure, Lease};
+use neap_tunnel::{self as secure, HopKey, Lease};
 
 use crate::backend::{Backend, Transmit, count_within};
+use crate::hops::{self, Payload};
 use crate::repeats::{Likeness, NUMBER, Repeats, counted_number, is_sealed};
 use crate::totals::{Totals, bump};
 use crate::tunnel::{Tunnel, Tunnels};
@@ -38,6 +40,10 @@ struct LinkBuffer {
     is_sealed: bool,
     /// The lane that it was sealed with.
     lease: Option<Lease>,
+    /// The key for its hop messages, once a sealed packet has found one.
+    hop_key: Option<Arc<HopKey>>,
+    /// The [way](hops::way) of the last run, if that is of hop messages.
+    way: Option<u64>,
 }
 
 impl LinkBuffer {
@@ -82,14 +88,50 @@ impl LinkBuffer {
         self.extend_runs(tunnel, tos);
     }
 
-    fn append_pieces<'a>(
+    /// Whether a packet is to take a hop message, and if so whether the neighbour is its destination. A bundle is cheaper for
+    /// two daemons, but no kernel can relay it.
+    fn takes_hop(&mut self, tunnel: &Tunnel, payload: Payload, size: usize) -> Option<bool> {
+        let (Payload::Sealed { is_last }, Some(session)) = (payload, &tunnel.session) else { return None };
+        if self.hop_key.is_none() {
+            self.hop_key.clone_from(&session.hops.key());
+        }
+        let is_relayed = self.hop_key.as_ref()?.is_for_kernel() && !is_last;
+        (is_relayed || !bundle::is_small(size, self.bundle_limit)).then_some(is_last)
+    }
+
+    /// Appends a hop message. So many bytes are to be `hidden`, or else the datagram's header.
+    fn append_hop(
         &mut self,
         tunnel: &Tunnel,
         tos: u8,
-        pieces: impl Iterator<Item = pieces::Piece<'a>>,
+        (is_last, hidden): (bool, Option<usize>),
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let (key, mut way) = (self.hop_key.as_ref().expect("it takes hop messages"), 0);
+        secure::frame_hop(&mut self.bytes, key, is_last, |out| {
+            let start = out.len();
+            write(out);
+            if key.is_for_kernel() && !is_last {
+                way = hops::way(&out[start..]);
+            }
+            hidden.unwrap_or_else(|| hops::hidden_length(&out[start..]))
+        });
+        self.extend_runs_of(tunnel, tos, Some(way));
+    }
+
+    /// `hop` is for [`Self::append_hop`], if the piece is to take a hop message.
+    fn append_piece(
+        &mut self,
+        tunnel: &Tunnel,
+        tos: u8,
+        hop: Option<(bool, Option<usize>)>,
+        write: impl FnOnce(&mut Vec<u8>),
     ) {
         // A mark on one piece would not reach the whole, so pieces ask for none.
-        pieces.for_each(|piece| self.append(tunnel, tos & ecn::DSCP, |out| piece.encode(out)));
+        match hop {
+            Some(hop) => self.append_hop(tunnel, tos & ecn::DSCP, hop, write),
+            None => self.append(tunnel, tos & ecn::DSCP, write),
+        }
     }
 
     /// Appends an interface's datagram, so that the neighbour does not take it for a repeat.
@@ -112,7 +154,9 @@ impl LinkBuffer {
             Likeness::Doubtful => {}
             Likeness::Twin => {
                 let whole = self.bytes.split_off(start);
-                return self.append_pieces(tunnel, tos, tunnel.cut(&whole));
+                return tunnel
+                    .cut(&whole)
+                    .for_each(|piece| self.append_piece(tunnel, tos, None, |out| piece.encode(out)));
             }
         }
         self.extend_runs(tunnel, tos);
@@ -120,13 +164,15 @@ impl LinkBuffer {
 
     /// Puts the datagram at the end of the bytes into a run.
     fn extend_runs(&mut self, tunnel: &Tunnel, tos: u8) {
+        self.extend_runs_of(tunnel, tos, None);
+    }
+
+    /// The same for one that may be a hop message, which joins only others of its way.
+    fn extend_runs_of(&mut self, tunnel: &Tunnel, tos: u8, way: Option<u64>) {
+        let may_join = std::mem::replace(&mut self.way, way) == way && !tunnel.no_gso.load(Relaxed);
         let (start, end) = (self.runs.last().map_or(0, |run| run.bytes.end), self.bytes.len());
         let (size, hop_limit) = (end - start, tunnel.hop_limit_for(&self.bytes[start..]));
-        match self
-            .runs
-            .last_mut()
-            .filter(|run| (run.tos, run.hop_limit) == (tos, hop_limit) && !tunnel.no_gso.load(Relaxed))
-        {
+        match self.runs.last_mut().filter(|run| (run.tos, run.hop_limit) == (tos, hop_limit) && may_join) {
             Some(run) if can_extend(run, size) => run.bytes.end = end,
             Some(run) if tunnel.session.is_none() && can_lead(run, &mut self.bytes) => {
                 self.bytes[run.bytes.start..].rotate_right(size);
@@ -136,11 +182,33 @@ impl LinkBuffer {
         }
     }
 
-    /// Seals each run in place, and drops those that there are no keys for.
+    /// Seals the runs of hop messages in place. Each gets a hop limit of its own if a kernel is to relay it, so that the
+    /// neighbour's host merges it with no other.
+    fn seal_hops(&mut self, totals: &Totals) {
+        let Some(key) = self.hop_key.take() else { return };
+        self.is_sealed = true;
+        self.runs.retain_mut(|run| {
+            let messages = &mut self.bytes[run.bytes.clone()];
+            let Some(front) = secure::hop_front(&messages[..run.stride]) else {
+                self.is_sealed = false;
+                return true;
+            };
+            let Some(counter) = key.seal(messages, run.stride) else {
+                bump(&totals.send_drops, count_within(&self.starts, &run.bytes));
+                return false;
+            };
+            run.hop_limit = (key.is_for_kernel() && !front.is_last).then(|| neap_bpf::hop_limit(counter));
+            true
+        });
+    }
+
+    /// Seals each other run in place, and drops those that there are no keys for.
     fn seal(&mut self, totals: &Totals, mut seal: impl FnMut(&mut [u8], usize) -> bool) {
         self.is_sealed = true;
         self.runs.retain(|run| {
-            let is_sealed = seal(&mut self.bytes[run.bytes.clone()], run.stride);
+            let messages = &mut self.bytes[run.bytes.clone()];
+            let is_sealed =
+                secure::hop_front(&messages[..run.stride]).is_some() || seal(messages, run.stride);
             if !is_sealed {
                 bump(&totals.send_drops, count_within(&self.starts, &run.bytes));
             }
@@ -200,31 +268,46 @@ pub struct Outbox {
 
 impl Outbox {
     /// `write` appends one datagram of `size` bytes, whose packet has this DSCP and ECN. Says how much that takes of the link.
-    pub fn push(&mut self, tunnel: &Tunnel, size: usize, tos: u8, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+    pub fn push(
+        &mut self,
+        tunnel: &Tunnel,
+        size: usize,
+        tos: u8,
+        payload: Payload,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
         let mut taken = size + tunnel.overhead();
         if tunnel.far_end.is_none() {
             return taken;
         }
         let (place, tos) = (self.place(tunnel), tos & tunnel.copied);
         let buffer = &mut self.buffers[place];
-        if bundle::is_small(size, buffer.bundle_limit) {
+        let hop = buffer.takes_hop(tunnel, payload, size);
+        if hop.is_none() && bundle::is_small(size, buffer.bundle_limit) {
             taken = buffer.add_to_bundle(tunnel, size, tos, write);
         } else {
             buffer.close_bundle(tunnel);
             buffer.packets += 1;
             buffer.starts.push(buffer.bytes.len());
-            if tunnel.is_too_large(size) {
+            if tunnel.is_too_large(size - hop.map_or(0, |_| hops::SAVED)) {
                 self.whole.clear();
                 write(&mut self.whole);
                 let is_copy = contents(&mut self.whole).is_ok_and(|(options, _)| options.is_copy());
                 let pieces = tunnel.cut(&self.whole);
-                buffer.append_pieces(tunnel, tos, pieces.clone());
+                // Whatever part of the header a piece has, it has that first.
+                let hop =
+                    hop.map(|is_last| (is_last, Some(pieces::HEADER + hops::hidden_length(&self.whole))));
+                pieces
+                    .clone()
+                    .for_each(|piece| buffer.append_piece(tunnel, tos, hop, |out| piece.encode(out)));
                 if is_copy {
                     let parity = pieces::parity(pieces);
-                    buffer.append(tunnel, tos & ecn::DSCP, |out| out.extend_from_slice(&parity));
+                    buffer.append_piece(tunnel, tos, hop, |out| out.extend_from_slice(&parity));
                     bump(&tunnel.meter.unqueued_copy_bytes, parity.len() + tunnel.overhead());
                     taken += parity.len() + tunnel.overhead();
                 }
+            } else if let Some(is_last) = hop {
+                buffer.append_hop(tunnel, tos, (is_last, None), write);
             } else if let Some(repeats) = tunnel.repeats() {
                 buffer.append_unique(tunnel, (repeats, self.likeness), tos, write);
             } else {
@@ -239,10 +322,13 @@ impl Outbox {
     pub fn push_written(&mut self, table: &Table, tunnel: &Tunnel, datagram: &mut [u8]) -> usize {
         let tos = ecn::tos(datagram);
         let Some(port) = table.port(tunnel.link).filter(legacy::is_needed) else {
-            return self.push(tunnel, datagram.len(), tos, |out| out.extend_from_slice(datagram));
+            let payload = Payload::of(datagram, table.port(tunnel.link));
+            return self.push(tunnel, datagram.len(), tos, payload, |out| out.extend_from_slice(datagram));
         };
         let old = legacy::to_old(datagram, table.me(), port.outbound);
-        old.map_or(0, |old| self.push(tunnel, old.len(), tos, |out| out.extend_from_slice(&old)))
+        old.map_or(0, |old| {
+            self.push(tunnel, old.len(), tos, Payload::Plain, |out| out.extend_from_slice(&old))
+        })
     }
 
     fn place(&mut self, tunnel: &Tunnel) -> usize {
@@ -275,7 +361,8 @@ impl Outbox {
         for (tunnel, buffer) in self.in_use(tunnels) {
             buffer.close_bundle(tunnel);
             buffer.runs.iter_mut().filter(|run| run.tos != 0).for_each(|run| unmark(backend, tunnel, run));
-            let Some(session) = &tunnel.session else { continue };
+            buffer.seal_hops(totals);
+            let Some(session) = tunnel.session.as_ref().filter(|_| !buffer.is_sealed) else { continue };
             if let Some(key) = &*session.aes_key() {
                 buffer.seal(totals, |messages, stride| key.seal(messages, stride));
             } else if buffer.bytes.len() >= BULK
@@ -339,8 +426,6 @@ fn can_lead(run: &Run, buffer: &mut [u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use neap_packet::kind;
     use neap_packet::path::{LISTENING, Path};
 
@@ -368,7 +453,7 @@ mod tests {
         let tunnel = Tunnel { limit: Some(900), ..sealed_tunnel() };
         let (mut outbox, totals) = (Outbox { is_node_busy: true, ..Outbox::default() }, Totals::default());
         for size in [100, 100, 100, 100, 800, 1300, 100] {
-            outbox.push(&tunnel, size, 0, |out| out.extend(vec![0x80; size]));
+            outbox.push(&tunnel, size, 0, Payload::Plain, |out| out.extend(vec![0x80; size]));
         }
         let buffer = &mut outbox.buffers[0];
         buffer.close_bundle(&tunnel);
@@ -383,7 +468,7 @@ mod tests {
         let datagrams = |is_node_busy| {
             let mut outbox = Outbox { is_node_busy, ..Outbox::default() };
             for tos in [0, 0, 0, 0xb8, 0xb8] {
-                outbox.push(&tunnel, 100, tos, |out| out.extend([0x80; 100]));
+                outbox.push(&tunnel, 100, tos, Payload::Plain, |out| out.extend([0x80; 100]));
             }
             outbox.buffers[0].packets
         };

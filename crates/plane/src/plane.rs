@@ -101,6 +101,11 @@ impl Plane {
         self.io.open(socket, port).map(|port| self.ports[usize::from(socket)].store(port, Relaxed))
     }
 
+    /// That of one of the sockets for encrypted peers.
+    pub fn port(&self, socket: u8) -> u16 {
+        self.ports[usize::from(socket)].load(Relaxed)
+    }
+
     /// Whether sealed datagrams leave from this port.
     pub(crate) fn seals_from(&self, port: u16) -> bool {
         port != 0 && self.ports.iter().any(|it| it.load(Relaxed) == port)

@@ -72,6 +72,14 @@ impl Tunnel {
         if bundles { bundle::LONGEST.min(self.limit.unwrap_or(usize::MAX)) } else { 0 }
     }
 
+    /// The limit for a datagram of this size, if it is over that. A sealed one has a little more room in a hop message.
+    #[inline]
+    pub(crate) fn exceeded_limit(&self, size: usize, is_sealed: bool) -> Option<usize> {
+        let limit = self.limit.filter(|&limit| size > limit)?;
+        let takes_hop = is_sealed && self.session.as_ref().is_some_and(|session| session.hops.is_sending());
+        Some(limit + if takes_hop { crate::hops::SAVED } else { 0 }).filter(|&limit| size > limit)
+    }
+
     /// Has the tunnel tested for datagrams of this size.
     pub(crate) fn note_size(&self, size: usize) {
         if size > self.fragmenter.largest.load(Relaxed) {
@@ -118,7 +126,7 @@ impl Tunnels {
         }
     }
 
-    pub(crate) fn get(&self, link: LinkId) -> Option<&Tunnel> {
+    pub fn get(&self, link: LinkId) -> Option<&Tunnel> {
         self.by_link.get(link.index())?.as_ref()
     }
 

@@ -1,4 +1,4 @@
-//! Keeps the program on the tunnels' interfaces, from one daemon to the next.
+//! Keeps the program on the tunnels' interfaces and on the uplinks, from one daemon to the next.
 //!
 //! It is attached by a tcx link, which leaves qdiscs and other programs alone. But closing such a link takes the kernel tens
 //! of milliseconds, in which it changes no route. A gateway would take seconds to exit, and its next daemon would have to
@@ -16,6 +16,15 @@ use neap_sys::{bpf, descriptors};
 use nix::sys::socket::{UnixAddr, bind, setsockopt, sockopt};
 
 use crate::program::Hook;
+
+/// Where the program is to run.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Wanted {
+    /// The link of each `interface` tunnel's device.
+    pub tunnels: BTreeMap<u32, LinkId>,
+    /// The devices that bring the messages of built-in tunnels.
+    pub uplinks: BTreeSet<u32>,
+}
 
 /// A datagram socket that is connected to itself, with one link in each message.
 pub struct Attachments(OwnedFd);
@@ -50,9 +59,9 @@ impl Attachments {
     }
 
     /// Has the program run on just these interfaces. Gives the reason for each on which it does not.
-    pub(crate) fn update(&self, hook: &mut Hook, wanted: &BTreeMap<u32, LinkId>) -> BTreeMap<u32, String> {
-        let mut missing: BTreeSet<_> = wanted.keys().copied().collect();
-        if let Err(error) = hook.set_links(wanted) {
+    pub(crate) fn update(&self, hook: &mut Hook, wanted: &Wanted) -> BTreeMap<u32, String> {
+        let mut missing: BTreeSet<_> = wanted.tunnels.keys().chain(&wanted.uplinks).copied().collect();
+        if let Err(error) = hook.set_links(&wanted.tunnels) {
             return missing.into_iter().map(|device| (device, format!("{error:#}"))).collect();
         }
         let program = hook.entry_file();

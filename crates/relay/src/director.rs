@@ -1,13 +1,14 @@
 //! The control thread's part: it writes each snapshot into the kernel's tables, and renews the lease.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use neap_api::control::KernelRelay;
-use neap_bpf::{HELD, LINKS, Link, NO_LINK, State};
+use neap_bpf::{End, HELD, LINKS, Link, NO_LINK, State};
 use neap_core::{LinkId, NodeId, Span, Table, Time};
 use neap_plane::{Hindrance, Snapshot, bump};
+use neap_tunnel::Session;
 
 use crate::Relay;
 
@@ -20,7 +21,9 @@ const LEASE: Span = Span::millis(150);
 struct Slot {
     /// That of the tunnel whose counts it has.
     serial: Option<u64>,
-    /// Its interface, if the kernel may take its packets.
+    /// That tunnel's session, if it lends its keys to the kernel.
+    session: Option<Arc<Session>>,
+    /// Its interface or [`End::BUILT_IN`], if the kernel may take its packets.
     device: Option<u32>,
     /// The packets relayed, those of them on detours, and the repeats, as far as the node's totals include them.
     counted: [u64; 3],
@@ -34,25 +37,15 @@ pub struct Director {
     is_draining: bool,
     held: BTreeSet<NodeId>,
     slots: Vec<Slot>,
-    wanted: Option<BTreeMap<u32, LinkId>>,
     /// What keeps tunnels that are up from the kernel.
-    reasons: BTreeSet<&'static str>,
+    reasons: BTreeSet<String>,
     packets: u64,
 }
 
 impl Director {
     pub fn new(relay: Arc<Relay>) -> Self {
         let (held, reasons) = Default::default();
-        Self {
-            relay,
-            written: None,
-            is_draining: false,
-            held,
-            slots: Vec::new(),
-            wanted: None,
-            reasons,
-            packets: 0,
-        }
+        Self { relay, written: None, is_draining: false, held, slots: Vec::new(), reasons, packets: 0 }
     }
 
     pub fn relay(&self) -> &Relay {
@@ -118,12 +111,8 @@ impl Director {
         self.write_links(state, &snapshot);
         if earlier.is_none_or(|earlier| !Arc::ptr_eq(&earlier.tunnels, &snapshot.tunnels)) {
             let served = snapshot.tunnels.iter().filter(|tunnel| tunnel.link.index() < LINKS);
-            let wanted = Some(served.filter_map(|tunnel| Some((tunnel.device()?, tunnel.link))).collect());
-            if self.wanted != wanted {
-                self.wanted = wanted;
-                self.relay.wanted.lock().clone_from(&self.wanted);
-                self.relay.wanted_changed.notify_one();
-            }
+            self.relay
+                .set_tunnels(served.filter_map(|tunnel| Some((tunnel.device()?, tunnel.link))).collect());
         }
     }
 
@@ -146,12 +135,16 @@ impl Director {
     }
 
     fn write_links(&mut self, state: &'static State, Snapshot { table, tunnels, .. }: &Snapshot) {
-        self.slots.iter_mut().for_each(|slot| slot.device = None);
+        for (slot, link) in self.slots.iter_mut().zip(0..) {
+            slot.device = None;
+            let is_gone = tunnels.get(LinkId(link)).map(|tunnel| tunnel.serial) != slot.serial;
+            slot.session.take_if(|_| is_gone).inspect(|session| session.hops.share(None));
+        }
         (self.is_draining, self.reasons) = Default::default();
         for tunnel in tunnels.iter() {
             let index = tunnel.link.index();
             let Some(link) = state.links.get(index) else {
-                self.reasons.insert("the kernel's relay has room for 1,024 tunnels");
+                self.reasons.insert("the kernel's relay has room for 1,024 tunnels".into());
                 break;
             };
             self.slots.resize(self.slots.len().max(index + 1), Slot::default());
@@ -162,10 +155,20 @@ impl Director {
                 self.slots[index] = Slot { serial: Some(tunnel.serial), ..Slot::default() };
                 tunnel.share_counts(link);
             }
+            let (slot, built_in) =
+                (&mut self.slots[index], tunnel.session.as_ref().and(self.relay.built_in(tunnel.link)));
+            if let Some((built_in, session)) = built_in.zip(tunnel.session.as_ref()) {
+                built_in
+                    .port
+                    .store(tunnel.far_end.map_or(0, |path| self.relay.plane.port(path.socket)), Relaxed);
+                if slot.session.replace(session.clone()).is_none() {
+                    session.hops.share(Some(built_in));
+                }
+            }
             self.is_draining |= tunnel.is_draining(table);
-            match tunnel.open_to_kernel(table, link) {
-                Ok(()) => self.slots[index].device = tunnel.device(),
-                Err(hindrance) => self.reasons.extend(describe(hindrance)),
+            match tunnel.open_to_kernel(table, link, built_in) {
+                Ok(()) => slot.device = tunnel.device().or(Some(End::BUILT_IN)),
+                Err(hindrance) => self.reasons.extend(describe(hindrance, &self.relay)),
             }
         }
         self.slots
@@ -178,12 +181,25 @@ impl Director {
     /// Makes the plane's status true, for a question that is about to be answered.
     pub fn report(&mut self) {
         self.collect();
-        let refusals = self.relay.refusals.lock();
-        let mut reasons: BTreeSet<_> =
-            refusals.values().map(String::as_str).chain(self.reasons.iter().copied()).collect();
+        let (refusals, obstacles) = (self.relay.refusals.lock(), self.relay.obstacles.lock());
+        let mut reasons: BTreeSet<_> = refusals
+            .values()
+            .chain(&*obstacles)
+            .map(String::as_str)
+            .chain(self.reasons.iter().map(String::as_str))
+            .collect();
         reasons
             .extend(self.relay.program.get().and_then(|program| program.as_ref().err()).map(String::as_str));
-        let devices = self.slots.iter().filter_map(|slot| slot.device);
+        let tunnels = &self.relay.plane.snapshot.load().tunnels;
+        // The messages of a built-in tunnel come to the kernel's notice once the tunnel has keys for them.
+        let devices =
+            self.slots.iter().zip(0..).filter_map(|(slot, link)| match (slot.device?, &slot.session) {
+                (_, Some(session)) => tunnels
+                    .get(LinkId(link))
+                    .filter(|_| session.hops.has_keys())
+                    .map(|it| it.meter.arrives_by.load(Relaxed)),
+                (device, None) => Some(device),
+            });
         *self.relay.plane.kernel_relay.lock() = Some(KernelRelay {
             tunnels: devices.filter(|device| !refusals.contains_key(device)).count(),
             packets: self.packets,
@@ -197,10 +213,13 @@ fn close(link: &Link) {
     link.outbound.store(0, Release);
 }
 
-fn describe(hindrance: Hindrance) -> Option<&'static str> {
-    match hindrance {
-        Hindrance::Down => None,
-        Hindrance::Encrypted => Some("only the daemon has the keys of built-in tunnels"),
-        Hindrance::OldNeighbour => Some("a neighbour runs version 0.4.1"),
+fn describe(hindrance: Hindrance, relay: &Relay) -> Option<String> {
+    match (hindrance, &relay.program()?.built_in) {
+        (Hindrance::Down, _) => None,
+        (Hindrance::Encrypted, Ok(_)) => {
+            Some("on built-in tunnels beyond the room that it started with".into())
+        }
+        (Hindrance::Encrypted, Err(reason)) => Some(format!("on built-in tunnels: {reason}")),
+        (Hindrance::OldNeighbour, _) => Some("a neighbour runs version 0.4.1".into()),
     }
 }

@@ -1,6 +1,6 @@
 //! Loads the kernel's relay, keeps it on the tunnels, and keeps it in step with the forwarding plane.
 //!
-//! The program is `neap-bpf`, and `docs/design/kernel-relay.md` explains the design. Four threads have a part in it:
+//! The program is `neap-bpf`, and `docs/design/kernel-relay.md` explains the design. Five threads have a part in it:
 //!
 //! | thread | does |
 //! |---|---|
@@ -8,18 +8,20 @@
 //! | control | has the [`Director`], which writes the tables and renews the lease. It empties both rings in each turn |
 //! | forward | empties the ring of control packets before it posts one of its own |
 //! | senders | empties the ring of senders when that fills between two turns |
+//! | ways, in `neap-io` | finds the headers of the frames for each built-in tunnel, and the uplinks to attach to |
 
 mod attach;
 mod director;
 mod program;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
 use std::{io, thread};
 
+use neap_bpf::built_in::BuiltIn;
 use neap_bpf::records::{Arrival, Relayed};
 use neap_core::{LinkId, Time};
 use neap_packet::Recorder;
@@ -28,6 +30,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use parking_lot::{Condvar, Mutex};
 
 pub use self::attach::Attachments;
+use self::attach::Wanted;
 pub use self::director::Director;
 pub use self::program::{Hook, Program};
 
@@ -40,11 +43,15 @@ pub struct Relay {
     /// It is empty until the program has been loaded, or has the reason why it will not be.
     program: OnceLock<Result<Program, String>>,
     recorder: Mutex<Recorder>,
-    /// The link of each interface that the program is wanted on, if that has changed.
-    wanted: Mutex<Option<BTreeMap<u32, LinkId>>>,
+    /// For how many links the program is to have room as built-in tunnels.
+    built_in: usize,
+    /// It is empty until the director has seen the node's tunnels.
+    wanted: Mutex<Option<Wanted>>,
     wanted_changed: Condvar,
     /// Why the program could not be attached to an interface.
     refusals: Mutex<BTreeMap<u32, String>>,
+    /// Why it cannot send by some built-in tunnels.
+    obstacles: Mutex<Vec<String>>,
 }
 
 /// The thread that loads the program, before it has been given a plane.
@@ -58,7 +65,7 @@ impl Loader {
         let (sender, receiver) = mpsc::channel::<(Arc<Relay>, Attachments)>();
         let serve = move || {
             let Ok((relay, attachments)) = receiver.recv() else { return };
-            let loaded = relay.program.get().is_none().then(Program::load);
+            let loaded = relay.program.get().is_none().then(|| Program::load(relay.built_in));
             give_up_perfmon();
             match loaded {
                 Some(Ok((program, hook))) => relay.serve(program, hook, &attachments),
@@ -72,9 +79,18 @@ impl Loader {
         Ok(Self(sender))
     }
 
-    /// Has the program loaded meanwhile, unless there is a reason to `refrain`.
-    pub fn start(self, plane: Arc<Plane>, attachments: Attachments, refrain: Option<&str>) -> Arc<Relay> {
-        let relay = Arc::new(Relay::new(plane, refrain.map(|reason| Err(reason.into()))));
+    /// Has the program loaded meanwhile, unless there is a reason to `refrain`. It gets room for so many links to be
+    /// `built_in` tunnels.
+    pub fn start(
+        self,
+        plane: Arc<Plane>,
+        attachments: Attachments,
+        refrain: Option<&str>,
+        built_in: usize,
+    ) -> Arc<Relay> {
+        let built_in = if refrain.is_some() { 0 } else { built_in.min(neap_bpf::LINKS) };
+        let relay =
+            Arc::new(Relay { built_in, ..Relay::new(plane, refrain.map(|reason| Err(reason.into()))) });
         self.0.send((relay.clone(), attachments)).expect("the thread waits for this");
         relay
     }
@@ -96,14 +112,52 @@ impl Relay {
             recorder: Recorder::new(plane.traffic.clone()).into(),
             plane,
             program: program.map_or_else(OnceLock::new, OnceLock::from),
+            built_in: 0,
             wanted: Mutex::default(),
             wanted_changed: Condvar::new(),
             refusals: Mutex::default(),
+            obstacles: Mutex::default(),
         }
     }
 
     fn program(&self) -> Option<&Program> {
         self.program.get()?.as_ref().ok()
+    }
+
+    /// Whether the program may come to relay on built-in tunnels.
+    pub fn has_room_for_built_in(&self) -> bool {
+        self.built_in > 0 && self.program.get().is_none_or(Result::is_ok)
+    }
+
+    /// A built-in tunnel's part of the kernel's memory.
+    pub fn built_in(&self, link: LinkId) -> Option<&'static BuiltIn> {
+        self.program()?.built_in.as_ref().ok()?.get(link.index())
+    }
+
+    /// Whether the program could not be attached to this interface.
+    pub fn is_refused(&self, device: u32) -> bool {
+        self.refusals.lock().contains_key(&device)
+    }
+
+    /// Has the program run on these interfaces too, for the messages of built-in tunnels.
+    pub fn set_uplinks(&self, uplinks: &BTreeSet<u32>) {
+        if let Some(wanted) = self.wanted.lock().as_mut().filter(|wanted| wanted.uplinks != *uplinks) {
+            wanted.uplinks.clone_from(uplinks);
+            self.wanted_changed.notify_one();
+        }
+    }
+
+    fn set_tunnels(&self, tunnels: BTreeMap<u32, LinkId>) {
+        let mut wanted = self.wanted.lock();
+        if wanted.as_ref().is_none_or(|wanted| wanted.tunnels != tunnels) {
+            wanted.get_or_insert_default().tunnels = tunnels;
+            self.wanted_changed.notify_one();
+        }
+    }
+
+    /// Gives `neap status` the reasons why the kernel does not send by some built-in tunnels.
+    pub fn set_obstacles(&self, obstacles: Vec<String>) {
+        *self.obstacles.lock() = obstacles;
     }
 
     /// The work of the relay's thread.
@@ -114,12 +168,13 @@ impl Relay {
         {
             tracing::warn!("under load, relief may not know all senders: cannot start a thread: {error}");
         }
+        let mut served = None;
         loop {
-            let mut guard = self.wanted.lock();
-            self.wanted_changed.wait_while(&mut guard, |wanted| wanted.is_none());
-            let wanted = guard.take().unwrap_or_default();
-            drop(guard);
-            let refusals = attachments.update(&mut hook, &wanted);
+            let mut wanted = self.wanted.lock();
+            self.wanted_changed.wait_while(&mut wanted, |wanted| *wanted == served);
+            served.clone_from(&wanted);
+            drop(wanted);
+            let refusals = attachments.update(&mut hook, served.get_or_insert_default());
             *self.refusals.lock() = refusals;
         }
     }

@@ -11,12 +11,19 @@ use aya::programs::SchedClassifier;
 use aya::{Ebpf, EbpfLoader, VerifierLogLevel};
 use caps::{CapSet, Capability};
 use neap_bpf::State;
+use neap_bpf::built_in::BuiltIn;
 use neap_core::LinkId;
+use neap_sys::bpf::share;
 use parking_lot::Mutex;
+
+/// The programs that the entry leads to, in the order of the program's `Stage`. All but the first serve built-in tunnels.
+const STAGES: [&str; 5] = ["neap_relay", "neap_from_hop", "neap_to_hop", "neap_check_run", "neap_send_run"];
 
 /// The ways to and from the loaded program.
 pub struct Program {
     pub state: &'static State,
+    /// By link. A built-in tunnel with a higher number is left to the daemon. An error says why all are.
+    pub(crate) built_in: Result<&'static [BuiltIn], String>,
     pub(crate) control: Mutex<RingBuf<MapData>>,
     /// The same ring, for waiting on it without the lock.
     pub(crate) control_file: OwnedFd,
@@ -31,46 +38,66 @@ pub struct Hook {
 }
 
 impl Program {
-    /// An error says what the operator can do.
-    pub fn load() -> Result<(Self, Hook), String> {
-        Self::try_loading().map_err(|error| {
+    /// An error says what the operator can do. There is room for so many links to be `built_in` tunnels.
+    pub fn load(built_in: usize) -> Result<(Self, Hook), String> {
+        Self::try_loading(built_in).map_err(|error| {
             let is_refused = |cause: &io::Error| cause.kind() == io::ErrorKind::PermissionDenied;
             let has = |capability| caps::has_cap(None, CapSet::Effective, capability).unwrap_or(false);
             let is_made = !error.chain().filter_map(|cause| cause.downcast_ref()).any(is_refused);
             let may_load = has(Capability::CAP_SYS_ADMIN) || has(Capability::CAP_PERFMON);
             if may_load && (is_made || error.is::<aya::programs::ProgramError>()) {
-                // The verifier's log ends with its objection, and then its statistics.
-                let text = format!("{error:#}");
-                let objection = text.lines().rfind(|line| !line.is_empty() && !line.starts_with("processed"));
-                format!(
-                    "the kernel refuses the program, which needs Linux 6.6: {}",
-                    objection.unwrap_or_default()
-                )
+                format!("the kernel refuses the program, which needs Linux 6.6: {}", objection(&error))
             } else {
                 "BPF needs CAP_BPF, CAP_PERFMON and the bpf system call, outside any user namespace".into()
             }
         })
     }
 
-    fn try_loading() -> anyhow::Result<(Self, Hook)> {
+    fn try_loading(links_built_in: usize) -> anyhow::Result<(Self, Hook)> {
         let object = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program.o"));
-        let mut loaded =
-            EbpfLoader::new().btf(None).verifier_log_level(VerifierLogLevel::DEBUG).load(object)?;
+        let mut loaded = EbpfLoader::new()
+            .btf(None)
+            .verifier_log_level(VerifierLogLevel::DEBUG)
+            .map_max_entries("BUILT_IN", links_built_in.max(1) as u32)
+            .load(object)?;
         let mut map = |name| loaded.take_map(name).context("the program lacks a map");
         let Map::Array(state) = map("STATE")? else { anyhow::bail!("the state is no array") };
+        let Map::Array(built_in) = map("BUILT_IN")? else {
+            anyhow::bail!("the built-in tunnels are no array")
+        };
+        // The kernel frees this as soon as no loaded program uses it.
+        let _workspace = map("WORKSPACE")?;
         let (control, senders) = (RingBuf::try_from(map("CONTROL")?)?, RingBuf::try_from(map("SENDERS")?)?);
         let (links, mut while_alive) =
             (map("DEVICES")?.try_into()?, ProgramArray::try_from(map("WHILE_ALIVE")?)?);
-        for name in ["neap", "neap_relay"] {
-            classifier(&mut loaded, name).load()?;
-        }
-        while_alive.set(0, classifier(&mut loaded, "neap_relay").fd()?, 0)?;
-        let state = neap_sys::bpf::share_state(state.fd().as_fd())?;
+        classifier(&mut loaded, "neap").load()?;
+        let mut load = |stage: usize| {
+            classifier(&mut loaded, STAGES[stage]).load()?;
+            anyhow::Ok(while_alive.set(stage as u32, classifier(&mut loaded, STAGES[stage]).fd()?, 0)?)
+        };
+        load(0)?;
+        let state: &State = &share(state.fd().as_fd(), 1)?[0];
+        let built_in = match links_built_in {
+            0 => Err("it started without a policy, so no packet is sealed from end to end".into()),
+            _ => (1..STAGES.len())
+                .try_for_each(load)
+                .and_then(|()| Ok(share(built_in.fd().as_fd(), links_built_in)?))
+                .map_err(|error| {
+                    format!("the kernel refuses that part of the program: {}", objection(&error))
+                }),
+        };
         state.clock_lead_us.store(neap_sys::clock_lead_us(), Relaxed);
         let control_file = control.as_fd().try_clone_to_owned()?;
-        let program = Self { state, control: control.into(), control_file, senders: senders.into() };
+        let program =
+            Self { state, built_in, control: control.into(), control_file, senders: senders.into() };
         Ok((program, Hook { loaded, links, _while_alive: while_alive }))
     }
+}
+
+/// The verifier's log ends with its objection, and then its statistics.
+fn objection(error: &anyhow::Error) -> String {
+    let text = format!("{error:#}");
+    text.lines().rfind(|line| !line.is_empty() && !line.starts_with("processed")).unwrap_or_default().into()
 }
 
 fn classifier<'a>(loaded: &'a mut Ebpf, name: &str) -> &'a mut SchedClassifier {

@@ -5,6 +5,7 @@ use std::num::NonZero;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 use neap_bpf::State;
+use neap_bpf::built_in::BuiltIn;
 use nix::errno::Errno;
 use nix::sys::mman::{MapFlags, ProtFlags, mmap};
 
@@ -60,11 +61,24 @@ pub fn device_of(link: &OwnedFd) -> Option<u32> {
     (device != 0).then_some(device)
 }
 
-/// Maps the array that holds the relay's state, for the rest of the process's life.
-pub fn share_state(map: BorrowedFd<'_>) -> io::Result<&'static State> {
-    const SIZE: NonZero<usize> = NonZero::new(size_of::<State>()).unwrap();
+/// A type that consists of atomic numbers, so that any bytes are valid and the kernel may change them at any time.
+pub trait Shared: private::Sealed {}
+impl Shared for State {}
+impl Shared for BuiltIn {}
+
+mod private {
+    pub trait Sealed {}
+    impl Sealed for super::State {}
+    impl Sealed for super::BuiltIn {}
+}
+
+/// Maps an array with so many values, for the rest of the process's life.
+pub fn share<T: Shared>(map: BorrowedFd<'_>, count: usize) -> io::Result<&'static [T]> {
+    let size = size_of::<T>().checked_mul(count).and_then(NonZero::new).ok_or(io::ErrorKind::InvalidInput)?;
     let access = ProtFlags::PROT_READ | ProtFlags::PROT_WRITE;
     // SAFETY: the mapping is new, aligned and never removed, and the kernel refuses one that is larger than the map.
-    // A `State` consists of atomic numbers, so any bytes are valid and the kernel may change them at any time.
-    unsafe { Ok(mmap(None, SIZE, access, MapFlags::MAP_SHARED, map, 0)?.cast().as_ref()) }
+    unsafe {
+        let values = mmap(None, size, access, MapFlags::MAP_SHARED, map, 0)?;
+        Ok(std::slice::from_raw_parts(values.cast().as_ptr(), count))
+    }
 }

@@ -21,7 +21,8 @@ impl CounterSpan {
     pub fn measure<'a>(&mut self, messages: impl Iterator<Item = &'a [u8]>) -> u64 {
         let mut counters = messages
             .filter_map(|message| match Tunn::parse_incoming_packet(message) {
-                Ok(Packet::PacketData(data)) => {
+                // A hop key's window is far wider.
+                Ok(Packet::PacketData(data)) if !neap_bpf::hop::is_hop_index(data.receiver_idx) => {
                     Some((data.receiver_idx, u64::from_le_bytes(*message[COUNTER_AT..].first_chunk()?)))
                 }
                 _ => None,

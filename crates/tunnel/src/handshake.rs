@@ -185,8 +185,8 @@ pub struct HandshakeGuard {
     replies: [RateLimit; 2],
     /// Whether this host offers and accepts AES.
     pub(super) has_aes: bool,
-    /// New offers of it to all peers together, so that a surge on every link of a hub does not hold up the control thread.
-    pub(super) aes_offers: RateLimit,
+    /// New offers of keys for data to all peers together, so that a surge on every link of a hub does not hold up the control thread.
+    pub(super) key_offers: RateLimit,
     /// The visits that are answered, which take the control thread about a fiftieth of its time at this rate.
     pub(super) visits: RateLimit,
 }
@@ -205,7 +205,7 @@ impl HandshakeGuard {
             hasher: RandomState::new(),
             replies: [const { RateLimit::new(REPLIES_AT_ONCE, REPLY_EVERY) }; 2],
             has_aes: neap_cipher::has_aes(),
-            aes_offers: RateLimit::new(100, Span::millis(2)),
+            key_offers: RateLimit::new(100, Span::millis(2)),
             visits: RateLimit::new(20, Span::millis(10)),
             tag: getrandom::u32().unwrap_or_default(),
             run: getrandom::u64().unwrap_or_default(),

@@ -1,10 +1,12 @@
 //! Encrypted peers. Handshakes and sessions are WireGuard's, by `boringtun`. Data may take AES-256-GCM instead, by `ring`.
+//! A packet that is sealed from end to end takes a hop message, which protects only its header.
 //!
 //! Forwarding threads only seal and open, with a peer's [`Session`]. The control thread does the rest: the
 //! [`HandshakeGuard`] vets handshakes, and each peer's [`Dialer`] finds it, starts handshakes and agrees on keys for data.
 //! It leaves the handshakes' key exchanges, [`Identity::identify`] and [`Step::run`], to other threads.
 
 mod aes;
+mod agreement;
 mod callee;
 mod counter_span;
 mod data_keys;
@@ -12,6 +14,7 @@ mod dialer;
 mod duplicate;
 mod handshake;
 mod handshaker;
+mod hop;
 mod key_list;
 mod lanes;
 mod locator;
@@ -31,6 +34,7 @@ pub use self::callee::callee;
 pub use self::counter_span::CounterSpan;
 pub use self::dialer::{Dialer, Step};
 pub use self::handshake::{Evidence, Handshake, HandshakeGuard, Identity, MacFilter, Vetted};
+pub use self::hop::{HopAgreement, HopKey, Hops, frame_hop, hop_front};
 pub use self::locator::{Locator, Verdict};
 pub use self::lookup::Lookup;
 pub use self::message::{MOST_OVERHEAD, Refused, SEAL, begin_frame, end_frame, frame, link_of, room};

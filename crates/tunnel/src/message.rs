@@ -28,7 +28,7 @@ impl Index {
     pub(super) const LANE: u32 = 1 << 11;
     const TAG: u32 = 0b11111 << 6;
     /// The library's 8 bits, in the index of an AES key. A lane has only one session, and so never counts this far.
-    const AES: u32 = 0xff;
+    pub(super) const AES: u8 = 0xff;
 
     pub(super) fn new(link: LinkId, lane: bool, serial: u32) -> Self {
         Self(u32::from(link.0) << 12 | if lane { Self::LANE } else { 0 } | serial & (Self::LANE - 1))
@@ -58,13 +58,13 @@ impl Index {
         Self(index >> 8)
     }
 
-    /// All 32 bits, for an AES key that has this in place of a lane.
-    pub(super) fn for_aes(self) -> u32 {
-        self.0 << 8 | Self::AES
+    /// All 32 bits, for an AES key or a hop key that has this in place of a lane.
+    pub(super) fn of_class(self, class: u8) -> u32 {
+        self.0 << 8 | u32::from(class)
     }
 
     pub(super) fn is_for_aes(index: u32) -> bool {
-        Self::of_keys(index).0 & Self::LANE != 0 && index & Self::AES == Self::AES
+        Self::of_keys(index).0 & Self::LANE != 0 && index as u8 == Self::AES
     }
 
     pub fn link(self) -> LinkId {

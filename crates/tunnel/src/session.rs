@@ -19,7 +19,9 @@ use neap_config::keys::PublicKey;
 use neap_core::Time;
 use parking_lot::{ArcMutexGuard, Mutex, MutexGuard, RawMutex};
 
-use crate::aes::{AesKeys, SealingKey};
+use crate::aes::{Aes, SealingKey};
+use crate::agreement::Agreed;
+use crate::hop::Hops;
 use crate::message::{HEADER, Index, Refused, TAG, first_index, unframe};
 
 #[derive(Clone)]
@@ -44,7 +46,8 @@ pub struct Session {
     pub(super) mains: ArcSwap<Vec<Main>>,
     pub(super) outbound: ArcSwap<Vec<Lane>>,
     pub(super) inbound: ArcSwap<Vec<Lane>>,
-    pub(super) aes: AesKeys,
+    pub(super) aes: Agreed<Aes>,
+    pub hops: Hops,
     /// The link has lately been busy.
     pub(super) is_busy: AtomicBool,
     /// WireGuard's index of the keys that opened the main tunnel's latest message.
@@ -155,7 +158,7 @@ impl Session {
     }
 
     /// The index of the keys that opened a transport message and the datagram in it, or `None` for a keepalive.
-    /// AES opens it in place, and WireGuard into `out`, which is at least as long.
+    /// AES and hop messages open in place, and WireGuard's into `out`, which is at least as long.
     ///
     /// No lock may outlast the call. Routing the datagram can wait for a thread that is about to seal with this tunnel.
     pub fn open<'a>(
@@ -171,6 +174,9 @@ impl Session {
             let all = self.aes.accepted.load();
             let key = all.iter().find_map(|it| it.key_for(keys)).ok_or(Refused::Unauthentic)?;
             return Ok(unframe(key.open(message)?).map(|datagram| (keys, datagram)));
+        }
+        if neap_bpf::hop::is_hop_index(keys) {
+            return Ok(Some((keys, self.hops.open(message)?)));
         }
         let index = Index::of_keys(keys);
         let (mains, lanes);

@@ -8,7 +8,7 @@ use core::sync::atomic::AtomicU64;
 use core::sync::atomic::Ordering::Relaxed;
 
 use super::Arrived;
-use super::datagram::Aligned;
+use super::datagram::{Aligned, Datagram};
 use super::kernel::{self, Action};
 use crate::Link;
 use crate::records::{Arrival, LONGEST_CONTROL, is_for_router, is_prompt};
@@ -31,7 +31,7 @@ pub fn take(arrived: &Arrived<'_>, first: u8) -> Option<Action> {
     if may_overtake && !is_witness(arrived) && datagram.verify().is_some() && post(arrived, first).is_some() {
         return Some(Action::Drop);
     }
-    stamp(arrived);
+    stamp(link, datagram, 0);
     None
 }
 
@@ -46,10 +46,11 @@ fn is_witness(&Arrived { state, now, .. }: &Arrived<'_>) -> bool {
     is_due
 }
 
+/// Notes what had been relayed from the link before the datagram of this number, which goes to the socket.
 #[inline(never)]
-fn stamp(Arrived { link, datagram, .. }: &Arrived<'_>) {
-    let mut start = Aligned::<{ Link::STAMPED_BYTES }>::ZERO;
-    if datagram.packet.load(datagram.start, &mut start.0, datagram.length).is_some() {
+pub fn stamp(link: &Link, datagram: &Datagram, number: usize) {
+    let (mut start, (at, length)) = (Aligned::<{ Link::STAMPED_BYTES }>::ZERO, datagram.place(number));
+    if datagram.packet.load(at, &mut start.0, length).is_some() {
         link.stamp(&start.0);
     }
 }

@@ -1,14 +1,17 @@
-//! The IPv6 and UDP headers around a datagram: reading them, checking the checksum, and writing the next tunnel's.
+//! The IP and UDP headers around a datagram: reading them, and between interfaces checking the checksum and writing the
+//! next tunnel's.
 
 use super::kernel::{self, Packet};
 use crate::{Link, MARK, OUTER_HEADERS, PORT};
 
-const ETHERNET: usize = 14;
-const IPV6: usize = 40;
-const UDP: u8 = 17;
+pub const ETHERNET: usize = 14;
+/// The IP and UDP headers, where those are of IPv4.
+pub const OUTER_HEADERS_V4: usize = 28;
+pub const UDP_HEADER: usize = 8;
+pub const UDP: u8 = 17;
 const CHECKSUM_AT: usize = 46;
 /// The most datagrams that the kernel merges into a run.
-const MOST_IN_RUN: usize = 64;
+pub const MOST_IN_RUN: usize = 64;
 /// A checksum is taken in parts of this many bytes. So many parts hold a jumbo frame.
 const PART: usize = 128;
 const MOST_PARTS: usize = 72;
@@ -25,7 +28,7 @@ impl<const N: usize> Aligned<N> {
         self.0.as_chunks().0.get(index).map_or(0, |&word| u64::from_ne_bytes(word))
     }
 
-    fn set_word(&mut self, index: usize, value: u64) {
+    pub fn set_word(&mut self, index: usize, value: u64) {
         if let Some(word) = self.0.as_chunks_mut().0.get_mut(index) {
             *word = value.to_ne_bytes();
         }
@@ -40,6 +43,11 @@ impl<const N: usize> Aligned<N> {
 pub struct Datagram {
     pub packet: Packet,
     headers: Aligned<OUTER_HEADERS>,
+    /// The length of those that it has, and the port that it is for.
+    pub outer: usize,
+    pub port: u16,
+    /// It has the IP version and the ports of an `interface` tunnel.
+    pub is_plain: bool,
     /// Where the UDP payload lies in the packet.
     pub start: usize,
     pub length: usize,
@@ -49,34 +57,45 @@ pub struct Datagram {
 
 impl Datagram {
     pub fn new(packet: Packet) -> Self {
-        Self { packet, headers: Aligned::ZERO, start: 0, length: 0, stride: 0 }
+        Self {
+            packet,
+            headers: Aligned::ZERO,
+            outer: 0,
+            port: 0,
+            is_plain: false,
+            start: 0,
+            length: 0,
+            stride: 0,
+        }
     }
 
-    /// Fails unless the packet is UDP between Neap's ports, with lengths that agree.
+    /// Fails unless the packet is whole UDP, without IP options and with lengths that agree.
     #[inline(never)]
     pub fn read(&mut self) -> Option<()> {
         let Self { packet, headers, .. } = self;
-        packet.is_plain_ipv6().then(|| packet.load_network(&mut headers.0))??;
-        let ports = [headers.number(IPV6), headers.number(IPV6 + 2)];
-        let with_udp = headers.number(4);
-        if headers.0[0] >> 4 != 6 || headers.0[6] != UDP || ports != [PORT.into(); 2] {
-            return None;
-        }
-        self.length = with_udp.checked_sub(OUTER_HEADERS - IPV6)?;
+        let is_v4 = packet.is_ipv4()?;
+        packet.load_network(&mut headers.0)?;
+        let (is_udp, outer, with_udp, udp) = if is_v4 {
+            let is_udp = headers.0[0] == 0x45 && headers.0[9] == UDP && headers.number(6) & 0x3fff == 0;
+            let with_udp = headers.number(2).wrapping_sub(OUTER_HEADERS_V4 - UDP_HEADER);
+            (is_udp, OUTER_HEADERS_V4, with_udp, headers.word(2) >> 32 | headers.word(3) << 32)
+        } else {
+            (headers.0[0] >> 4 == 6 && headers.0[6] == UDP, OUTER_HEADERS, headers.number(4), headers.word(5))
+        };
+        let [from, to, said] = [0, 16, 32].map(|shift| u16::from_be((udp >> shift) as u16));
+        self.length = with_udp.checked_sub(UDP_HEADER).filter(|_| is_udp)?;
         self.start = packet.length().wrapping_sub(self.length);
         self.stride = if packet.stride() == 0 { self.length } else { packet.stride() };
         // With bytes after the IP packet, `start` would be wrong. The headers are then not found in front of it.
-        let is_placed = packet.get(self.start.wrapping_sub(8))? == headers.word(5).to_ne_bytes();
-        let is_known = self.start == OUTER_HEADERS || self.start == ETHERNET + OUTER_HEADERS;
-        if !is_placed
-            || !is_known
-            || headers.number(IPV6 + 4) != with_udp
-            || self.length > MOST_IN_RUN * self.stride
+        let is_placed = packet.get(self.start.wrapping_sub(8))? == udp.to_ne_bytes();
+        let is_known = self.start == outer || self.start == ETHERNET + outer;
+        if !is_placed || !is_known || usize::from(said) != with_udp || self.length > MOST_IN_RUN * self.stride
         {
             return None;
         }
-        [self.start, self.length, self.stride] =
-            [self.start, self.length, self.stride].map(|number| packet.hide(number));
+        (self.port, self.is_plain) = (to, !is_v4 && [from, to] == [PORT; 2]);
+        [self.outer, self.start, self.length, self.stride] =
+            [outer, self.start, self.length, self.stride].map(|number| packet.hide(number));
         Some(())
     }
 
@@ -92,11 +111,22 @@ impl Datagram {
     }
 
     pub fn tos(&self) -> u8 {
-        (self.headers.number(0) >> 4) as u8
+        if self.outer == OUTER_HEADERS { (self.headers.number(0) >> 4) as u8 } else { self.headers.0[1] }
     }
 
     pub fn hop_limit(&self) -> u8 {
-        self.headers.0[7]
+        if self.outer == OUTER_HEADERS { self.headers.0[7] } else { self.headers.0[8] }
+    }
+
+    /// How many datagrams there are.
+    pub fn count(&self) -> usize {
+        self.length.div_ceil(self.stride.max(1))
+    }
+
+    /// The offset and the length of one of them.
+    pub fn place(&self, number: usize) -> (usize, usize) {
+        let offset = number * self.stride;
+        (self.start + offset, self.packet.hide(self.stride.min(self.length - offset)))
     }
 
     pub fn is_run(&self) -> bool {
@@ -173,7 +203,7 @@ pub fn narrow(sum: u64) -> u32 {
     (sum + (sum >> 32)) as u32
 }
 
-fn fold(sum: u32) -> u16 {
+pub fn fold(sum: u32) -> u16 {
     let sum = (sum >> 16) + (sum & 0xffff);
     (sum + (sum >> 16)) as u16
 }

@@ -5,6 +5,9 @@
 use core::mem::transmute;
 use core::ptr;
 
+use super::hops;
+use super::workspace::Workspace;
+use crate::built_in::BuiltIn;
 use crate::records::Arrival;
 use crate::{LINKS, State};
 
@@ -18,6 +21,16 @@ pub enum Action {
     Redirect = 7,
 }
 
+/// The programs that a packet may pass through, by their places in [`WHILE_ALIVE`].
+#[derive(Clone, Copy)]
+pub enum Stage {
+    Relay,
+    FromBuiltIn,
+    ToBuiltIn,
+    CheckRun,
+    SendRun,
+}
+
 /// A map's type, the sizes of its keys and its values, its capacity and its flags.
 #[repr(C)]
 pub struct Map([u32; 5]);
@@ -25,20 +38,28 @@ pub struct Map([u32; 5]);
 const HASH: u32 = 1;
 const ARRAY: u32 = 2;
 const PROGRAMS: u32 = 3;
+const ARRAY_FOR_EACH_CORE: u32 = 6;
 const RING: u32 = 27;
 const MAPPABLE: u32 = 1 << 10;
 
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "maps")]
 static mut STATE: Map = Map([ARRAY, 4, size_of::<State>() as u32, 1, MAPPABLE]);
+/// By link. The loader sets its capacity.
+#[unsafe(no_mangle)]
+#[unsafe(link_section = "maps")]
+static mut BUILT_IN: Map = Map([ARRAY, 4, size_of::<BuiltIn>() as u32, 1, MAPPABLE]);
+#[unsafe(no_mangle)]
+#[unsafe(link_section = "maps")]
+static mut WORKSPACE: Map = Map([ARRAY_FOR_EACH_CORE, 4, size_of::<Workspace>() as u32, 1, 0]);
 /// Gives each interface's link.
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "maps")]
 static mut DEVICES: Map = Map([HASH, 4, 4, LINKS as u32, 0]);
-/// Holds [`relay`]. The kernel empties such a map when its last descriptor is closed, and so when the daemon dies.
+/// Holds the [`Stage`]s. The kernel empties such a map when its last descriptor is closed, and so when the daemon dies.
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "maps")]
-static mut WHILE_ALIVE: Map = Map([PROGRAMS, 4, 4, 1, 0]);
+static mut WHILE_ALIVE: Map = Map([PROGRAMS, 4, 4, 5, 0]);
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "maps")]
 static mut CONTROL: Map = Map([RING, 0, 0, 256 << 10, 0]);
@@ -71,17 +92,39 @@ fn panic(_: &core::panic::PanicInfo<'_>) -> ! {
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "classifier/neap")]
 extern "C" fn neap(packet: Packet) -> Action {
-    // SAFETY: `bpf_tail_call` takes the context, a map of programs and an index.
-    unsafe { helper!(12(packet.0, &raw mut WHILE_ALIVE, 0)) };
-    Action::Next
+    packet.go_to(Stage::Relay).unwrap_or(Action::Next)
 }
 
-#[unsafe(no_mangle)]
-#[unsafe(link_section = "classifier/neap_relay")]
-extern "C" fn neap_relay(packet: Packet) -> Action {
-    // SAFETY: the map's one value is a `State`, which consists of atomics and lasts as long as the program.
-    let state = unsafe { lookup::<State>(&raw mut STATE, 0) };
-    state.and_then(|state| super::take(state, packet)).unwrap_or(Action::Next)
+/// Makes a program of a function, which is given the state and a packet, and any further arguments.
+macro_rules! program {
+    ($name:ident: $take:path $(, $argument:expr)?) => {
+        #[unsafe(no_mangle)]
+        #[unsafe(link_section = concat!("classifier/", stringify!($name)))]
+        extern "C" fn $name(packet: Packet) -> Action {
+            // SAFETY: the map's one value is a `State`, which consists of atomics and lasts as long as the program.
+            let state = unsafe { lookup::<State>(&raw mut STATE, 0) };
+            state.and_then(|state| $take(state, packet $(, $argument?)?)).unwrap_or(Action::Next)
+        }
+    };
+}
+
+program!(neap_relay: super::take);
+program!(neap_from_hop: hops::from_built_in, workspace());
+program!(neap_to_hop: hops::to_built_in, workspace());
+program!(neap_check_run: hops::check_run, workspace());
+program!(neap_send_run: hops::send_run, workspace());
+
+/// Only the start of a program calls this.
+fn workspace() -> Option<&'static mut Workspace> {
+    let key = 0_u32;
+    // SAFETY: any bytes that the programs have written are a valid `Workspace`, and so are zeros. This core's is ours alone,
+    // as no other packet is taken on it until the last stage has ended.
+    unsafe { (helper!(1(&raw mut WORKSPACE, &raw const key)) as *mut Workspace).as_mut() }
+}
+
+pub fn built_in(link: u32) -> Option<&'static BuiltIn> {
+    // SAFETY: those are the map's types, and the values consist of atomics.
+    unsafe { lookup(&raw mut BUILT_IN, link) }
 }
 
 /// # Safety
@@ -151,9 +194,18 @@ pub fn post<const ROOM: usize>(
 #[derive(Clone, Copy)]
 pub struct Packet(*mut u32);
 
+/// Ethernet's numbers for the two protocols.
+pub const IPV4: u16 = 0x0800;
+pub const IPV6: u16 = 0x86dd;
+
 fn succeeded(result: i64) -> Option<()> {
     (result == 0).then_some(())
 }
+
+/// Any bytes are a value of such a type.
+pub trait Number {}
+impl Number for u8 {}
+impl Number for u64 {}
 
 impl Packet {
     fn field(self, word: usize) -> u32 {
@@ -165,9 +217,17 @@ impl Packet {
         self.field(0) as usize
     }
 
-    /// Whether it is IPv6, and not for a VLAN on top of this interface.
-    pub fn is_plain_ipv6(self) -> bool {
-        self.field(4) == u32::from(0x86dd_u16.to_be()) && self.field(5) == 0
+    /// Whether it is IPv4 rather than IPv6. It fails for all else, and for a VLAN on top of this interface.
+    pub fn is_ipv4(self) -> Option<bool> {
+        let protocol = u16::from_be(self.field(4) as u16);
+        (matches!(protocol, IPV4 | IPV6) && self.field(5) == 0).then_some(protocol == IPV4)
+    }
+
+    /// Ends this program, and runs another in its place. It returns only if that has not been loaded, or the daemon has died.
+    pub fn go_to(self, stage: Stage) -> Option<Action> {
+        // SAFETY: `bpf_tail_call` takes the context, a map of programs and an index.
+        unsafe { helper!(12(self.0, &raw mut WHILE_ALIVE, stage)) };
+        None
     }
 
     pub fn device(self) -> u32 {
@@ -205,10 +265,19 @@ impl Packet {
     }
 
     /// Reads `length` bytes, or as many as there is room for. It fails for none.
-    pub fn load<const N: usize>(self, offset: usize, into: &mut [u8; N], length: usize) -> Option<()> {
-        let last = self.hide(length.min(N).wrapping_sub(1));
-        // SAFETY: `bpf_skb_load_bytes` writes so many bytes, which fit.
-        (last < N).then(|| succeeded(unsafe { helper!(26(self.0, offset, into.as_mut_ptr(), last + 1)) }))?
+    pub fn load<T: Number>(self, offset: usize, into: &mut [T], length: usize) -> Option<()> {
+        let (room, into) = (size_of_val(into), into.as_mut_ptr());
+        let last = self.hide(length.min(room).wrapping_sub(1));
+        // SAFETY: `bpf_skb_load_bytes` writes so many bytes, which fit, and any are valid in numbers.
+        (last < room).then(|| succeeded(unsafe { helper!(26(self.0, offset, into, last + 1)) }))?
+    }
+
+    /// Writes `length` bytes of these words, after the first `skip`.
+    pub fn store_words(self, offset: usize, words: &[u64], skip: usize, length: usize) -> Option<()> {
+        let (from, last) = (words.as_ptr().wrapping_byte_add(skip), self.hide(length.wrapping_sub(1)));
+        let fits = last < size_of_val(words) - skip;
+        // SAFETY: `bpf_skb_store_bytes` only reads so many bytes, which the words have.
+        fits.then(|| succeeded(unsafe { helper!(9(self.0, offset, from, last + 1, 0)) }))?
     }
 
     pub fn get<const N: usize>(self, offset: usize) -> Option<[u8; N]> {
@@ -243,6 +312,24 @@ impl Packet {
     pub fn grow_head(self, length: usize) -> Option<()> {
         // SAFETY: `bpf_skb_change_head` moves the packet, to which the program holds no pointers.
         succeeded(unsafe { helper!(43(self.0, length, 0)) })
+    }
+
+    /// Makes room for the other IP version's header, behind the Ethernet header. The UDP header stays where it is.
+    pub fn change_version(self, protocol: u16) -> Option<()> {
+        // SAFETY: `bpf_skb_change_proto` moves the packet, to which the program holds no pointers.
+        succeeded(unsafe { helper!(31(self.0, protocol.to_be(), 0)) })
+    }
+
+    /// Cuts the packet short, or adds zeros.
+    pub fn resize(self, length: usize) -> Option<()> {
+        // SAFETY: so does `bpf_skb_change_tail`.
+        succeeded(unsafe { helper!(38(self.0, length, 0)) })
+    }
+
+    /// Has the frame sent as it is, once the program has ended with [`Action::Redirect`].
+    pub fn send_frame(self, device: u32) -> Option<()> {
+        // SAFETY: `bpf_redirect` takes only numbers.
+        (unsafe { helper!(23(device, 0)) } == Action::Redirect as i64).then_some(())
     }
 
     /// Has the kernel replace the packet's Ethernet header with whatever the device needs, and send it to this address.

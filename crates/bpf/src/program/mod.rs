@@ -1,40 +1,55 @@
-//! The program, which sees each packet that arrives on an `interface` tunnel.
+//! The program, which sees each packet that arrives on an `interface` tunnel, or on an uplink that brings hop messages.
 //!
 //! It relays the ordinary packets that are for other nodes, and hands control packets to the control thread. All else goes
 //! on, unchanged, through the host's firewall to the daemon's socket. In these modules `None` means just that.
 //!
 //! The kernel gives a program 512 bytes of stack. So the work is divided among functions that are never inlined and never
 //! call each other. Together with any one of them, the main function must stay within that.
+//! What concerns built-in tunnels is in further programs, the [stages](kernel::Stage), which a node may do without.
 
 mod control;
 mod datagram;
+mod frame;
+mod hops;
 #[allow(unsafe_code)]
 mod kernel;
 mod senders;
 mod transit;
+mod workspace;
 
 use core::sync::atomic::Ordering::Relaxed;
 
 use self::datagram::Datagram;
-use self::kernel::{Action, Packet};
+use self::kernel::{Action, Packet, Stage};
 use crate::{End, Link, State};
 
 /// A datagram from a neighbour that is inside an epoch, or a run of such datagrams.
 struct Arrived<'a> {
     state: &'a State,
     link: &'a Link,
+    number: u32,
     from: End,
     datagram: &'a Datagram,
     now: u64,
 }
 
+impl<'a> Arrived<'a> {
+    /// It has just come by the link of this number.
+    fn new(state: &'a State, number: u32, datagram: &'a Datagram) -> Option<Self> {
+        let link = state.link(number)?;
+        let now = (kernel::boot_time_ns() / 1000).wrapping_add_signed(state.clock_lead_us.load(Relaxed));
+        Some(Self { state, link, number, from: End::unpack(link.inbound.load(Relaxed)), datagram, now })
+    }
+}
+
 fn take(state: &State, packet: Packet) -> Option<Action> {
+    let Some(number) = kernel::link_of(packet.device()) else { return packet.go_to(Stage::FromBuiltIn) };
     let mut datagram = Datagram::new(packet);
     datagram.read()?;
-    let link = state.link(kernel::link_of(packet.device())?)?;
-    let from = End::unpack(link.inbound.load(Relaxed));
-    let now = (kernel::boot_time_ns() / 1000).wrapping_add_signed(state.clock_lead_us.load(Relaxed));
-    let arrived = Arrived { state, link, from, datagram: &datagram, now };
+    if !datagram.is_plain {
+        return packet.go_to(Stage::FromBuiltIn);
+    }
+    let arrived @ Arrived { link, from, now, .. } = Arrived::new(state, number, &datagram)?;
     let action = match packet.get(datagram.start)? {
         _ if from.device != packet.device() || !datagram.is_of(link) => None,
         [first @ ..0x80] => control::take(&arrived, first),

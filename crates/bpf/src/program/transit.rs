@@ -8,16 +8,18 @@ use neap_header::step::{self, Hop, Routes, Transit};
 use neap_header::{COPY_OPTION, EMPTY_SLOT, Fixed, WORD, ecn};
 
 use super::datagram::{Aligned, Datagram, difference, narrow};
-use super::kernel::Action;
+use super::kernel::{Action, Stage};
 use super::{Arrived, senders};
 use crate::records::Sender;
 use crate::state::{entry, hash, mix};
-use crate::{End, FINGERPRINTED, HELD, Link, OUTER_HEADERS, State};
+use crate::{BUILT_IN_OVERHEAD, End, FINGERPRINTED, HELD, Link, OUTER_HEADERS, State};
 
 /// The longest trail that is checked here, in bytes.
-const TRAIL: usize = 32;
+pub const TRAIL: usize = 32;
 /// The most of a header that the datagrams of a run are compared by.
 const COMPARED: usize = 64;
+/// The bits of a header's second word that are not about its flow.
+pub const BUT_THE_FLOW: u64 = u64::from_ne_bytes([0xff, 0xc0, 0, 0xff, 0xff, 0xff, 0xff, 0xff]);
 /// The kinds of first option that make a datagram unlike any other: a stamp, and a protected packet's number.
 const UNIQUE_OPTIONS: u32 = 1 << 1 | 1 << 8 | 1 << COPY_OPTION;
 /// The hop limit of a datagram that ends at the neighbour.
@@ -26,7 +28,7 @@ const LAST_HOP: u8 = 64;
 /// too, or they would pass for signs of life. A control packet goes there in each second.
 const UNREAD_FOR_US: u64 = 2_000_000;
 /// The first byte of a piece of a data packet.
-const DATA_PIECE: u8 = 0xf4;
+pub const DATA_PIECE: u8 = 0xf4;
 
 impl<'a> Routes for &'a State {
     type Port = (&'a Link, End);
@@ -45,39 +47,79 @@ impl<'a> Routes for &'a State {
 
 /// A packet for another node, and what has been decided about it. It is filled in step by step, as BPF's functions return
 /// only a number, and has no references, which the verifier would have to follow.
-struct Plan {
+pub struct Plan {
     /// The fixed part as it came, and as it leaves.
-    fixed: Fixed,
-    onward: Fixed,
+    pub fixed: Fixed,
+    pub onward: Fixed,
+    /// That of the whole header, with its options.
+    pub header_length: usize,
     trail: Aligned<TRAIL>,
     slot: [u8; WORD],
     /// The kind of the first option, or zero.
     first_option: u8,
-    sender: Sender,
-    device: u32,
-    hop_limit: u8,
+    pub sender: Sender,
+    pub device: u32,
+    /// The next node is its destination.
+    pub is_last: bool,
+    pub hop_limit: u8,
+}
+
+impl Plan {
+    pub fn new(fixed: Fixed) -> Self {
+        Self {
+            fixed,
+            onward: fixed,
+            header_length: 0,
+            trail: Aligned::ZERO,
+            slot: [0; _],
+            first_option: 0,
+            sender: Sender::default(),
+            device: 0,
+            is_last: false,
+            hop_limit: 0,
+        }
+    }
+
+    /// The outer header's TOS.
+    pub fn tos(&self, onto: &Link) -> u8 {
+        let is_barred = onto.barred_ecn.load(Relaxed) >> (self.sender.ecn & ecn::MASK) & 1;
+        self.sender.ecn * (1 - is_barred as u8)
+    }
+}
+
+/// Where a header can be read.
+pub trait Header {
+    fn pair(&self, at: usize) -> Option<[u8; 2]>;
+
+    /// Reads a trail of so many bytes into room that has only zeros.
+    fn trail(&self, into: &mut Aligned<TRAIL>, length: usize) -> Option<()>;
+}
+
+impl Header for Datagram {
+    fn pair(&self, at: usize) -> Option<[u8; 2]> {
+        self.packet.get(self.start + at)
+    }
+
+    fn trail(&self, into: &mut Aligned<TRAIL>, length: usize) -> Option<()> {
+        if length == 0 { Some(()) } else { self.packet.load(self.start + Fixed::SIZE, &mut into.0, length) }
+    }
 }
 
 pub fn take(arrived: &Arrived<'_>) -> Option<Action> {
     let &Arrived { state, link, datagram, now, .. } = arrived;
-    let fixed = read_fixed(arrived)?;
-    let (trail, sender) = (Aligned::ZERO, Sender::default());
-    let plan = &mut Plan {
-        fixed,
-        onward: fixed,
-        trail,
-        slot: [0; _],
-        first_option: 0,
-        sender,
-        device: 0,
-        hop_limit: 0,
-    };
+    let plan = &mut Plan::new(read_fixed(arrived)?);
     if datagram.is_run() && goes_one_way(datagram, &plan.fixed).is_none() {
         link.all_flows.begin(now);
         return None;
     }
-    let is_unread = now.saturating_sub(link.caught_up.load(Relaxed)) > UNREAD_FOR_US;
-    if is_unread || read_rest(datagram, plan).and_then(|()| decide(arrived, plan)).is_none() {
+    // The header must end within the shortest datagram, which is the last.
+    let is_decided = read_rest(datagram, (datagram.length - 1).checked_rem(datagram.stride)?, plan)
+        .and_then(|()| decide(arrived, datagram.stride, plan))
+        .is_some();
+    if is_decided && plan.device == End::BUILT_IN {
+        datagram.packet.go_to(Stage::ToBuiltIn);
+    }
+    if !is_decided || plan.device == End::BUILT_IN {
         must_follow(arrived, &plan.fixed, true);
         return None;
     }
@@ -98,14 +140,13 @@ pub fn take(arrived: &Arrived<'_>) -> Option<Action> {
         return None;
     }
     let onto = state.link(plan.sender.link.into())?;
-    let is_barred = onto.barred_ecn.load(Relaxed) >> (plan.sender.ecn & ecn::MASK) & 1;
-    let tos = plan.sender.ecn * (1 - is_barred as u8);
+    let tos = plan.tos(onto);
     if rewrite(arrived, plan).is_none()
         || datagram.send(plan.device, onto, [tos, plan.hop_limit], change_of_sum(arrived, plan)).is_none()
     {
         return Some(Action::Drop);
     }
-    count(arrived, plan, onto);
+    count(arrived, plan, onto, datagram.length, datagram.stride);
     Some(Action::Redirect)
 }
 
@@ -125,12 +166,12 @@ fn read_fixed(arrived: &Arrived<'_>) -> Option<Fixed> {
 
 /// Whether the datagram goes to the daemon, because it `needs_daemon` or because an earlier one of its flow is still there.
 #[inline(never)]
-fn must_follow(
-    &Arrived { state, link, from, datagram, now }: &Arrived<'_>,
+pub fn must_follow(
+    &Arrived { state, link, number, datagram, now, .. }: &Arrived<'_>,
     fixed: &Fixed,
     needs_daemon: bool,
 ) -> bool {
-    let key = u64::from(fixed.flow().hash) << 48 | u64::from(fixed.dest()) << 32 | u64::from(from.device);
+    let key = u64::from(fixed.flow().hash) << 48 | u64::from(fixed.dest()) << 32 | u64::from(number);
     let (flow, caught_up) = (entry(&state.flows, mix(mix(key))), link.caught_up.load(Relaxed));
     if needs_daemon {
         flow.begin(now);
@@ -144,30 +185,32 @@ fn must_follow(
     true
 }
 
+/// Fails if the header has more than the `most` bytes.
 #[inline(never)]
-fn read_rest(
-    datagram: &Datagram,
-    Plan { fixed, trail: listed, slot, first_option, .. }: &mut Plan,
+pub fn read_rest(
+    header: &impl Header,
+    most: usize,
+    Plan { fixed, header_length, trail: listed, slot, first_option, .. }: &mut Plan,
 ) -> Option<()> {
-    let (packet, start) = (datagram.packet, datagram.start);
     let (trail, mut end) = (fixed.slot_offset() - Fixed::SIZE, fixed.options_offset());
     if fixed.has_options() {
-        let [length, first] = packet.get(start + end)?;
+        let [length, first] = header.pair(end)?;
         (end, *first_option) = (end + 1 + usize::from(length), if length == 0 { 0 } else { first >> 4 });
     }
-    // The header must end within the shortest datagram, which is the last.
-    if trail > TRAIL || end > (datagram.length - 1).checked_rem(datagram.stride)? {
+    if trail > TRAIL || end > most {
         return None;
     }
-    *slot = packet.get(start + fixed.slot_offset())?;
-    if trail == 0 { Some(()) } else { packet.load(start + Fixed::SIZE, &mut listed.0, trail) }
+    (*header_length, *slot) = (end, header.pair(fixed.slot_offset())?);
+    header.trail(listed, trail)
 }
 
+/// Chooses the link for a datagram of this length. It fails if the daemon must do that.
 #[inline(never)]
-fn decide(&Arrived { state, from, datagram, now, .. }: &Arrived<'_>, plan: &mut Plan) -> Option<()> {
-    let fixed = &plan.fixed;
+pub fn decide(arrived: &Arrived<'_>, length: usize, plan: &mut Plan) -> Option<()> {
+    let (&Arrived { state, from, datagram, now, .. }, fixed) = (arrived, &plan.fixed);
+    let is_unread = now.saturating_sub(arrived.link.caught_up.load(Relaxed)) > UNREAD_FOR_US;
     let is_held = State::next_hop(state, fixed.dest()) == HELD;
-    if now > state.relays_until.load(Relaxed) || fixed.tag() != from.tag || is_held {
+    if now > state.relays_until.load(Relaxed) || fixed.tag() != from.tag || is_held || is_unread {
         return None;
     }
     let (dest, is_copy) = (fixed.dest(), plan.first_option == COPY_OPTION);
@@ -187,8 +230,8 @@ fn decide(&Arrived { state, from, datagram, now, .. }: &Arrived<'_>, plan: &mut 
     // A DSCP in the outer header has an allowance, which the daemon keeps.
     let shown = onward.tos() & link.copied_tos.load(Relaxed) as u8;
     if shown > ecn::MASK
-        || datagram.stride > link.limit.load(Relaxed) as usize
-        || link.local.get()[0] == 0
+        || length > link.limit.load(Relaxed) as usize
+        || link.local.get()[0] == 0 && to.device != End::BUILT_IN
         || link.is_refused.load(Relaxed) != 0
     {
         return None;
@@ -196,9 +239,10 @@ fn decide(&Arrived { state, from, datagram, now, .. }: &Arrived<'_>, plan: &mut 
     let first = u16::from_be_bytes([plan.trail.0[0], plan.trail.0[1]]);
     let ingress = if fixed.visited() == 1 { from.neighbour } else { first };
     plan.sender = Sender { link: number, ingress, dest, priority: fixed.priority(), is_copy, ecn: shown };
-    // Datagrams that came with one hop limit by one device go one way.
-    let way = mix(u64::from(from.device) << 8 | u64::from(datagram.hop_limit()));
-    plan.hop_limit = if dest == to.neighbour { LAST_HOP } else { crate::hop_limit(way) };
+    // Datagrams that came with one hop limit by one link go one way.
+    let way = mix(u64::from(arrived.number) << 8 | u64::from(datagram.hop_limit()));
+    plan.is_last = dest == to.neighbour;
+    plan.hop_limit = if plan.is_last { LAST_HOP } else { crate::hop_limit(way) };
     (plan.onward, plan.device) = (onward, to.device);
     Some(())
 }
@@ -223,20 +267,19 @@ fn has_one_destination(datagram: &Datagram) -> Option<()> {
 #[inline(never)]
 fn goes_one_way(datagram: &Datagram, fixed: &Fixed) -> Option<()> {
     let compared = fixed.options_offset() + if fixed.has_options() { 2 } else { 0 };
-    let but_the_flow = u64::from_ne_bytes([0xff, 0xc0, 0, 0xff, 0xff, 0xff, 0xff, 0xff]);
     let (mut first, mut next) = (Aligned::<COMPARED>::ZERO, Aligned::<COMPARED>::ZERO);
     (compared <= COMPARED).then(|| datagram.packet.load(datagram.start, &mut first.0, compared))??;
     datagram.each(|at, _| {
         datagram.packet.load(at, &mut next.0, compared)?;
         let differs =
-            |index| (first.word(index) ^ next.word(index)) & if index == 1 { but_the_flow } else { u64::MAX };
+            |index| (first.word(index) ^ next.word(index)) & if index == 1 { BUT_THE_FLOW } else { u64::MAX };
         ((0..COMPARED / 8).map(differs).fold(0, |all, word| all | word) == 0).then_some(())
     })
 }
 
 /// Remembers each datagram, and fails if one was relayed a moment ago. A repeat would make up for a lost one in every count.
 #[inline(never)]
-fn note_new(state: &State, datagram: &Datagram, plan: &Plan) -> Option<()> {
+pub fn note_new(state: &State, datagram: &Datagram, plan: &Plan) -> Option<()> {
     if UNIQUE_OPTIONS >> (plan.first_option & 15) & 1 == 0 {
         return Some(());
     }
@@ -272,14 +315,18 @@ fn change_of_sum(arrived: &Arrived<'_>, plan: &Plan) -> u32 {
     narrow(difference(before[0], after[0]) + difference(before[1], after[1]))
 }
 
+/// Counts datagrams of so many `bytes` in all.
 #[inline(never)]
-fn count(&Arrived { state, link, datagram, now, .. }: &Arrived<'_>, plan: &Plan, onto: &Link) {
-    let packets = datagram.length.div_ceil(datagram.stride.max(1)) as u64;
-    let count = [packets, datagram.length as u64 + packets * OUTER_HEADERS as u64];
-    link.relayed_in.add(count);
+pub fn count(arrived: &Arrived<'_>, plan: &Plan, onto: &Link, bytes: usize, longest: usize) {
+    let (&Arrived { state, link, from, now, .. }, packets) = (arrived, arrived.datagram.count() as u64);
+    let [came, count] = [from.device, plan.device].map(|device| {
+        let overhead = OUTER_HEADERS + usize::from(device == End::BUILT_IN) * BUILT_IN_OVERHEAD;
+        [packets, bytes as u64 + packets * overhead as u64]
+    });
+    link.relayed_in.add(came);
     onto.relayed_out.add(count);
     if u16::from_be_bytes(plan.slot) != EMPTY_SLOT {
         link.detoured.fetch_add(packets, Relaxed);
     }
-    senders::count(state, now, plan.sender, count, datagram.stride);
+    senders::count(state, now, plan.sender, count, longest);
 }

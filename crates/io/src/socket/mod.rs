@@ -12,6 +12,7 @@ mod receive;
 mod shedding;
 mod sockets;
 mod timer;
+mod ways;
 mod worker;
 mod xdp;
 

@@ -11,8 +11,8 @@ use neap_api::control::XdpStatus;
 use neap_config::Xdp;
 use neap_core::{LinkId, Span, Time};
 use neap_packet::path::{PLAIN, Path, SPARES};
-use neap_plane::Control;
 use neap_plane::backend::ReceiveDrops;
+use neap_plane::{Control, Plane, Tunnel};
 use neap_sys::udp::{Data, QUEUES, Sample, Socket};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
@@ -149,9 +149,19 @@ impl Sockets {
         self.get(number).as_deref().map(Socket::port)
     }
 
-    /// As [`Socket::sample`].
-    pub(super) fn sample(&self, link: LinkId, datagram: &[u8], tos: u8, path: &Path) -> Option<Sample> {
-        self.get(path.socket).as_ref()?.sample(link.index(), datagram, tos, path).ok()?
+    /// As [`Socket::sample`], for a control datagram of this tunnel.
+    pub(super) fn sample(
+        &self,
+        plane: &Plane,
+        tunnel: &Tunnel,
+        datagram: &[u8],
+        tos: u8,
+        path: &Path,
+    ) -> Option<Sample> {
+        tunnel.with_message(datagram, |message| {
+            plane.control_sent.add(1, message.len() + path.headers());
+            self.get(path.socket).as_ref()?.sample(tunnel.link.index(), message, tos, path).ok()?
+        })?
     }
 }
 

@@ -19,12 +19,11 @@ use std::thread;
 
 use anyhow::Context;
 use neap_core::{Span, Time};
-use neap_packet::path::PLAIN;
 use neap_plane::reorder::{Contents, Flows, ReorderBuffer, Ticket};
 use neap_plane::{DeviceTimes, Forwarder, Plane, UnderWay, Unsent, bump};
 use neap_relay::Relay;
 use neap_sys as sys;
-use neap_sys::udp::{QUEUES, plain_queue};
+use neap_sys::udp::{QUEUES, queue_of};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
@@ -102,6 +101,7 @@ pub fn run(
     unsent: Option<Unsent>,
     busy_poll: bool,
 ) -> anyhow::Result<()> {
+    super::ways::spawn(plane.clone(), sockets.clone(), relay.clone())?;
     let shared = Arc::new(Shared {
         plane,
         device,
@@ -363,8 +363,8 @@ impl<'a> Worker<'a> {
         packets.count(plane);
         read_until.iter().for_each(|&(source, until)| sockets.progress(source).end(until));
         packets.finish(plane, &mut self.forwarder.backend);
-        packets.heard.report(|device| {
-            let queue = usize::from(PLAIN) * QUEUES + plain_queue(device);
+        packets.heard.report(|(socket, number)| {
+            let queue = usize::from(socket) * QUEUES + queue_of(number);
             read_until.iter().rfind(|&&(source, _)| source == queue).map(|&(_, until)| until)
         });
         read_until.clear();

@@ -11,6 +11,7 @@ use neap_packet::{
 };
 
 use super::Batch;
+use crate::hops::Payload;
 use crate::line::Source;
 use crate::plane::Plane;
 use crate::snapshot::Snapshot;
@@ -159,7 +160,7 @@ impl Output for Filler<'_> {
             bump(&self.plane.totals.send_drops, 1);
             return size;
         }
-        if let Some(limit) = tunnel.limit.filter(|&limit| size > limit)
+        if let Some(limit) = tunnel.exceeded_limit(size, packet.header.is_sealed)
             && let Some(squeezed) = port.and_then(|port| packet.squeezed(limit, port.neighbour))
         {
             return self.send(link, &squeezed);
@@ -174,7 +175,8 @@ impl Output for Filler<'_> {
             packet.encode(&mut datagram);
             outbox.push_written(table, tunnel, &mut datagram);
         } else {
-            outbox.push(tunnel, size, packet.header.tos, |out| packet.encode(out));
+            let payload = Payload::new(packet.header.is_sealed, packet.header.dest, port);
+            outbox.push(tunnel, size, packet.header.tos, payload, |out| packet.encode(out));
         }
         if !is_held && packet.header.options.is_copy() {
             bump(&tunnel.meter.unqueued_copy_bytes, size + tunnel.overhead());

@@ -111,7 +111,9 @@ fn describe(header: &mut libc::msghdr, path: &Path, run: &Run) {
         append(header, level, kind, c_int::from(run.tos));
     }
     if let Some(hop_limit) = run.hop_limit {
-        append(header, IPPROTO_IPV6, libc::IPV6_HOPLIMIT, c_int::from(hop_limit));
+        let (level, kind) =
+            if path.is_v4() { (IPPROTO_IP, libc::IP_TTL) } else { (IPPROTO_IPV6, libc::IPV6_HOPLIMIT) };
+        append(header, level, kind, c_int::from(hop_limit));
     }
     if path.local.is_none() && path.device.is_none() {
         return;

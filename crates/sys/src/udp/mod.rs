@@ -121,9 +121,9 @@ fn open_queue(address: SocketAddr, data: Data) -> io::Result<socket2::Socket> {
     Ok(socket)
 }
 
-/// The receive queue that takes the unicast datagrams of an `interface` tunnel.
-pub fn plain_queue(device: u32) -> usize {
-    device as usize % QUEUES
+/// The receive queue that takes a tunnel's unicast datagrams. The number is that of its interface, or of a built-in one's link.
+pub fn queue_of(number: u32) -> usize {
+    number as usize % QUEUES
 }
 
 /// The sockets on a port form a group, in the order of binding. This gives it the program that picks one for a datagram.

@@ -15,6 +15,9 @@ const UDP: usize = 8;
 const PROTOCOL: u8 = libc::IPPROTO_UDP as u8;
 const DONT_FRAGMENT: u8 = 0x40;
 
+/// What a sample that gives no [`Headers`] shows.
+pub const REWRITTEN: &str = "the host drops, reroutes or rewrites the datagrams, as by NAT or IPsec";
+
 fn addresses(ip: &[u8]) -> &[u8] {
     &ip[if ip.len() == V4 { 12 } else { 8 }..]
 }
@@ -70,6 +73,11 @@ impl Headers {
         let varying: &[_] = if ip.len() == V4 { &[2, 3, 4, 5, 10, 11] } else { &[4, 5] };
         varying.iter().for_each(|at| bytes[ETHERNET + at] = 0);
         is_as_routed.then_some(Self { bytes, length: headers.len() })
+    }
+
+    /// Their lengths, checksums and TOS are zero.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes[..self.length]
     }
 
     pub fn length(&self) -> usize {

@@ -10,7 +10,7 @@
 mod card;
 pub(super) mod fast_path;
 mod fit;
-mod frame;
+pub(super) mod frame;
 mod health;
 pub(super) mod inlet;
 pub(super) mod outlet;

@@ -17,7 +17,7 @@ use neap_sys::xdp::{Filter, Key, Rule};
 use super::super::sockets::Sockets;
 use super::card::{Card, Cards};
 use super::fast_path::{FastPath, Hop};
-use super::frame::{Headers, without_tos};
+use super::frame::{Headers, REWRITTEN, without_tos};
 use super::health::{CHECK_EVERY, Receiving, Sending};
 use super::inlet;
 
@@ -173,8 +173,7 @@ impl Watch {
         let datagram: &[_] = if self.sending.awaits_answer() { &twin } else { &Echo::SILENT };
         let headers =
             sample(cx, tunnel, datagram, 0, path).and_then(|it| Headers::of(&it, &egress, path, port));
-        let headers =
-            headers.ok_or("the host drops, reroutes or rewrites the datagrams, as by NAT or IPsec")?;
+        let headers = headers.ok_or(REWRITTEN)?;
         let is_same = |way: &Way| {
             way.egress == egress && way.hop.headers == headers && Arc::ptr_eq(&way.hop.outlet, &outlet)
         };
@@ -226,10 +225,7 @@ impl Watch {
 
 /// Sends a control datagram through the kernel, and gives the frame that came of it.
 fn sample(cx: &Context<'_>, tunnel: &Tunnel, datagram: &[u8], tos: u8, path: &Path) -> Option<Sample> {
-    tunnel.with_message(datagram, |message| {
-        cx.plane.control_sent.add(1, message.len() + path.headers());
-        Some(without_tos(cx.sockets.sample(tunnel.link, message, tos, path)?, tos))
-    })?
+    Some(without_tos(cx.sockets.sample(cx.plane, tunnel, datagram, tos, path)?, tos))
 }
 
 /// The datagrams that look like data and have turned out to be the neighbour's.

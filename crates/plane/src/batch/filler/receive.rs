@@ -23,6 +23,8 @@ struct Origin<'a> {
     path: Path,
     tos: u8,
     keys: u32,
+    /// What the kernel had relayed from a built-in tunnel before this message, if it is of control.
+    relayed: Option<[u64; 2]>,
     at: Time,
 }
 
@@ -37,7 +39,15 @@ impl Filler<'_> {
         if message.bytes.is_empty() {
             return self.count(Fate::Malformed);
         }
-        let origin = Origin { link, tunnel, path: message.path, tos: message.tos, keys: 0, at: message.at };
+        let origin = Origin {
+            link,
+            tunnel,
+            path: message.path,
+            tos: message.tos,
+            keys: 0,
+            relayed: None,
+            at: message.at,
+        };
         message.bytes.chunks_mut(message.stride).for_each(|datagram| self.take(&origin, datagram, switch));
     }
 
@@ -65,9 +75,10 @@ impl Filler<'_> {
                 }
                 continue;
             };
+            let relayed = tunnel.meter.relayed_before(message);
             match session.open(message, opened) {
                 Ok(Some((keys, datagram))) => {
-                    self.take(&Origin { link, tunnel, path, tos, keys, at }, datagram, switch);
+                    self.take(&Origin { link, tunnel, path, tos, keys, relayed, at }, datagram, switch);
                 }
                 Ok(None) => {}
                 Err(why) => {
@@ -130,7 +141,7 @@ impl Filler<'_> {
     }
 
     fn take_whole(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) {
-        let &Origin { link, tunnel, path, keys, at, .. } = origin;
+        let &Origin { link, tunnel, path, keys, relayed, at, .. } = origin;
         // Padding and size probes have done their work by arriving.
         let padding = Padding::tag_of(datagram).map(|_| &datagram[..Padding::PREFIX]);
         // Padding stands in for data that does not use ECN, and must fare as that would.
@@ -146,7 +157,7 @@ impl Filler<'_> {
             let start = self.batch.bytes.len();
             self.batch.bytes.extend_from_slice(datagram);
             let bytes = start..self.batch.bytes.len();
-            return self.batch.arrived.push((link, Arrived::Control { path, keys, at, bytes }));
+            return self.batch.arrived.push((link, Arrived::Control { path, keys, relayed, at, bytes }));
         }
         if self.now - at > STALE_AFTER || self.now > self.batch.good_until {
             let packets = if bundle::is_bundle(datagram) { bundle::split(datagram).count() } else { 1 };

@@ -1,4 +1,4 @@
-//! Agrees on one peer's AES secrets, and retires them.
+//! Agrees on one peer's secrets for one [`Suite`], and retires them.
 //!
 //! The end with data to send offers an ephemeral X25519 key, and the other answers with one of its own. Both travel in
 //! the main tunnel, which authenticates them. An ephemeral key is consumed by its one use, so no answer, however late or
@@ -8,6 +8,7 @@
 //! Hellos do not show that the far end still has the secret. So the sender repeats its offer, and goes on only while the
 //! same answer comes back.
 
+use std::marker::PhantomData;
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -16,15 +17,12 @@ use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
 use neap_packet::kind::{LANE_ANSWER, LANE_OFFER};
 use ring::agreement::{EphemeralPrivateKey, UnparsedPublicKey, X25519, agree_ephemeral};
-use ring::hkdf::Prk;
+use ring::hkdf::{HKDF_SHA256, Prk, Salt};
 use ring::rand::SystemRandom;
 
-use super::keys::{OpeningKey, SealingKey, secret};
 use crate::key_list::retain;
 use crate::message::Index;
 
-/// The second byte of an offer or answer. No WireGuard message starts with it.
-const AES_256_GCM: u8 = 0x80;
 /// An unanswered offer is repeated after this long, and after twice as long each further time.
 const FIRST_RETRY: Span = Span::millis(100);
 const CONFIRM_EVERY: Span = Span::secs(4);
@@ -37,8 +35,25 @@ const MOST_ACCEPTED: usize = 4;
 
 type Share = [u8; 32];
 
-pub fn is_agreement(datagram: &[u8]) -> bool {
-    datagram.get(1) == Some(&AES_256_GCM)
+/// A way of sealing data with a secret that was agreed here.
+pub trait Suite {
+    /// The second byte of its offers and answers. No WireGuard message starts with it.
+    const NAME: u8;
+    type SealingKey;
+    type OpeningKey;
+
+    fn sealing_key(index: u32, secret: Prk) -> Self::SealingKey;
+
+    fn opening_key(index: u32, secret: Prk) -> Self::OpeningKey;
+
+    /// Whether the receiver wants the secret replaced.
+    fn is_worn(_: &Self::OpeningKey) -> bool {
+        false
+    }
+}
+
+pub fn secret(answer: &[u8], shared: &[u8]) -> Prk {
+    Salt::new(HKDF_SHA256, answer).extract(shared)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,13 +71,14 @@ impl Answer {
         Some(Self { offered, answered, index: u32::from_le_bytes(index.try_into().ok()?) })
     }
 
-    fn encode(&self) -> Vec<u8> {
-        [&[LANE_ANSWER, AES_256_GCM][..], &self.offered, &self.answered, &self.index.to_le_bytes()].concat()
+    fn encode(&self, suite: u8) -> Vec<u8> {
+        [&[LANE_ANSWER, suite][..], &self.offered, &self.answered, &self.index.to_le_bytes()].concat()
     }
 
     /// Gives nothing if their share is a point of low order.
-    fn agree(&self, ours: EphemeralPrivateKey, theirs: Share) -> Option<Prk> {
-        agree_ephemeral(ours, &UnparsedPublicKey::new(&X25519, theirs), |it| secret(&self.encode(), it)).ok()
+    fn agree(&self, suite: u8, ours: EphemeralPrivateKey, theirs: Share) -> Option<Prk> {
+        agree_ephemeral(ours, &UnparsedPublicKey::new(&X25519, theirs), |it| secret(&self.encode(suite), it))
+            .ok()
     }
 }
 
@@ -80,30 +96,41 @@ struct InUse {
 }
 
 /// A secret that the peer may seal with.
-#[derive(Clone)]
-pub struct Accepted {
+pub struct Accepted<K> {
     answer: Answer,
     /// The peer's key, in the tunnel that brought the offer.
     theirs: PublicKey,
     confirmed: Time,
-    key: Arc<OpeningKey>,
+    pub key: Arc<K>,
 }
 
-impl Accepted {
-    pub fn key_for(&self, index: u32) -> Option<&OpeningKey> {
+impl<K> Clone for Accepted<K> {
+    fn clone(&self) -> Self {
+        Self { key: self.key.clone(), ..*self }
+    }
+}
+
+impl<K> Accepted<K> {
+    pub fn key_for(&self, index: u32) -> Option<&K> {
         (self.answer.index == index).then_some(&self.key)
     }
 }
 
 /// What the forwarding threads see of a peer's agreements.
-#[derive(Default)]
-pub struct AesKeys {
-    pub sealing: ArcSwapOption<SealingKey>,
+pub struct Agreed<S: Suite> {
+    pub sealing: ArcSwapOption<S::SealingKey>,
     /// The one that was last offered is first.
-    pub accepted: ArcSwap<Vec<Accepted>>,
+    pub accepted: ArcSwap<Vec<Accepted<S::OpeningKey>>>,
 }
 
-pub struct Agreements {
+impl<S: Suite> Default for Agreed<S> {
+    fn default() -> Self {
+        Self { sealing: None.into(), accepted: ArcSwap::default() }
+    }
+}
+
+pub struct Agreements<S> {
+    suite: PhantomData<S>,
     link: LinkId,
     serial: u32,
     offered: Option<(EphemeralPrivateKey, Share)>,
@@ -113,9 +140,10 @@ pub struct Agreements {
     accepts: RateLimit,
 }
 
-impl Agreements {
+impl<S: Suite> Agreements<S> {
     pub fn new(link: LinkId, serial: u32) -> Self {
         Self {
+            suite: PhantomData,
             link,
             serial,
             offered: None,
@@ -126,24 +154,24 @@ impl Agreements {
         }
     }
 
-    /// Goes back to the main tunnel, as the far end may have lost our secret.
-    pub fn close(&mut self, keys: &AesKeys) {
+    /// Stops sealing, as the far end may have lost our secret.
+    pub fn close(&mut self, keys: &Agreed<S>) {
         (self.offered, self.next_offer, self.retry) = (None, Time(0), FIRST_RETRY);
         self.stop_sealing(keys);
     }
 
-    fn stop_sealing(&mut self, keys: &AesKeys) {
+    fn stop_sealing(&mut self, keys: &Agreed<S>) {
         if self.in_use.take().is_some() {
             keys.sealing.store(None);
         }
     }
 
     /// Forgets the peer's secrets, except those that it offered with a key that is still `trusted`.
-    pub fn revoke(keys: &AesKeys, trusted: impl Fn(PublicKey) -> bool) {
+    pub fn revoke(keys: &Agreed<S>, trusted: impl Fn(PublicKey) -> bool) {
         retain(&keys.accepted, |it| trusted(it.theirs));
     }
 
-    pub fn expire(&mut self, now: Time, keys: &AesKeys) {
+    pub fn expire(&mut self, now: Time, keys: &Agreed<S>) {
         retain(&keys.accepted, |it| now - it.confirmed < KEPT_FOR);
         if self.in_use.as_ref().is_some_and(|it| now - it.confirmed >= USED_FOR) {
             self.stop_sealing(keys);
@@ -159,22 +187,24 @@ impl Agreements {
         let share = self.offered.as_ref().map(|it| it.1).or(self.in_use.as_ref().map(|it| it.answer.offered));
         let share = share.filter(|_| now >= self.next_offer)?;
         (self.next_offer, self.retry) = (now + self.retry, CONFIRM_EVERY.min(self.retry * 2));
-        Some([&[LANE_OFFER, AES_256_GCM][..], &share].concat())
+        Some([&[LANE_OFFER, S::NAME][..], &share].concat())
     }
 
     /// Takes an offer or an answer that came in a main tunnel with the key `theirs`, and gives the answer to an offer.
+    /// The index in that has this lowest byte, its `class`. A secret that was given another is replaced.
     pub fn receive(
         &mut self,
         now: Time,
-        keys: &AesKeys,
+        keys: &Agreed<S>,
         theirs: PublicKey,
+        class: u8,
         datagram: &[u8],
     ) -> Option<Vec<u8>> {
         match datagram {
-            [LANE_OFFER, AES_256_GCM, share @ ..] => {
-                self.answer(now, keys, theirs, share.try_into().ok()?).map(|it| it.encode())
+            [LANE_OFFER, name, share @ ..] if *name == S::NAME => {
+                self.answer(now, keys, theirs, class, share.try_into().ok()?).map(|it| it.encode(S::NAME))
             }
-            [LANE_ANSWER, AES_256_GCM, body @ ..] => {
+            [LANE_ANSWER, name, body @ ..] if *name == S::NAME => {
                 self.take_answer(now, keys, Answer::parse(body)?);
                 None
             }
@@ -182,32 +212,41 @@ impl Agreements {
         }
     }
 
-    fn answer(&mut self, now: Time, keys: &AesKeys, theirs: PublicKey, offered: Share) -> Option<Answer> {
+    fn answer(
+        &mut self,
+        now: Time,
+        keys: &Agreed<S>,
+        theirs: PublicKey,
+        class: u8,
+        offered: Share,
+    ) -> Option<Answer> {
         let mut accepted = Vec::clone(&keys.accepted.load());
-        let is_same = |it: &mut Accepted| {
-            (it.answer.offered, it.theirs) == (offered, theirs) && !it.key.has_met_too_many_forgeries()
+        let is_same = |it: &mut Accepted<_>| {
+            (it.answer.offered, it.theirs, it.answer.index as u8) == (offered, theirs, class)
+                && !S::is_worn(&it.key)
         };
         let (answer, key) = match accepted.extract_if(.., is_same).next() {
             Some(known) => (known.answer, known.key),
-            None => self.accept(now, offered)?,
+            None => self.accept(now, class, offered)?,
         };
         let latest = Accepted { answer, theirs, confirmed: now, key };
         keys.accepted.store(Arc::new([latest].into_iter().chain(accepted).take(MOST_ACCEPTED).collect()));
         Some(answer)
     }
 
-    fn accept(&mut self, now: Time, offered: Share) -> Option<(Answer, Arc<OpeningKey>)> {
+    fn accept(&mut self, now: Time, class: u8, offered: Share) -> Option<(Answer, Arc<S::OpeningKey>)> {
         let (private, answered) = self.accepts.allow(now).then(ephemeral_key)??;
         self.serial = self.serial.wrapping_add(1);
-        let answer = Answer { offered, answered, index: Index::new(self.link, true, self.serial).for_aes() };
-        Some((answer, Arc::new(OpeningKey::new(answer.agree(private, offered)?))))
+        let answer =
+            Answer { offered, answered, index: Index::new(self.link, true, self.serial).of_class(class) };
+        Some((answer, Arc::new(S::opening_key(answer.index, answer.agree(S::NAME, private, offered)?))))
     }
 
-    fn take_answer(&mut self, now: Time, keys: &AesKeys, answer: Answer) {
+    fn take_answer(&mut self, now: Time, keys: &Agreed<S>, answer: Answer) {
         if let Some((private, _)) = self.offered.take_if(|it| it.1 == answer.offered)
-            && let Some(secret) = answer.agree(private, answer.answered)
+            && let Some(secret) = answer.agree(S::NAME, private, answer.answered)
         {
-            keys.sealing.store(Some(Arc::new(SealingKey::new(answer.index, secret))));
+            keys.sealing.store(Some(Arc::new(S::sealing_key(answer.index, secret))));
             self.in_use = Some(InUse { answer, agreed: now, confirmed: now });
         }
         match &mut self.in_use {
@@ -224,6 +263,7 @@ impl Agreements {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::aes::Aes;
     use crate::{Refused, Session, frame};
 
     const PEER: PublicKey = PublicKey([1; 32]);
@@ -231,10 +271,10 @@ mod tests {
     /// The first end sends to the second.
     struct Link {
         now: Time,
-        ends: [(Agreements, Session); 2],
+        ends: [(Agreements<Aes>, Session); 2],
     }
 
-    fn end() -> (Agreements, Session) {
+    fn end() -> (Agreements<Aes>, Session) {
         (Agreements::new(LinkId(3), 2040), Session::default())
     }
 
@@ -251,7 +291,7 @@ mod tests {
 
         fn give(&mut self, to: usize, datagram: &[u8]) -> Option<Vec<u8>> {
             let (end, session) = &mut self.ends[to];
-            end.receive(self.now, &session.aes, PEER, datagram)
+            end.receive(self.now, &session.aes, PEER, Index::AES, datagram)
         }
 
         /// Gives the offer and its answer.

@@ -1,11 +1,15 @@
-//! Seals and opens a tunnel's messages with the keys that follow from one agreed secret.
+//! AES-256-GCM for data, between hosts whose processors have instructions for it. `docs/wire/encryption.md` specifies it.
+//!
+//! The two ends [agree](crate::agreement) on a secret for one direction inside the main WireGuard tunnel, which goes on
+//! carrying all control packets. Messages keep WireGuard's layout, and their index tells the cipher.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_cipher::{Cipher, KeySchedule, ReplayWindow};
-use ring::hkdf::{HKDF_SHA256, Prk, Salt};
+use ring::hkdf::Prk;
 
+use crate::agreement::Suite;
 use crate::message::{HEADER, Refused, TAG};
 
 /// A secret is replaced after this many messages have failed to open. RFC 9001, 6.6 allows 2^52, which cannot arrive
@@ -14,8 +18,24 @@ const MOST_FORGERIES: u64 = 1 << 32;
 /// WireGuard's type for a transport message.
 const TRANSPORT: [u8; 4] = [4, 0, 0, 0];
 
-pub(super) fn secret(answer: &[u8], shared: &[u8]) -> Prk {
-    Salt::new(HKDF_SHA256, answer).extract(shared)
+pub(crate) struct Aes;
+
+impl Suite for Aes {
+    const NAME: u8 = 0x80;
+    type SealingKey = SealingKey;
+    type OpeningKey = OpeningKey;
+
+    fn sealing_key(index: u32, secret: Prk) -> SealingKey {
+        SealingKey::new(index, secret)
+    }
+
+    fn opening_key(_: u32, secret: Prk) -> OpeningKey {
+        OpeningKey::new(secret)
+    }
+
+    fn is_worn(key: &OpeningKey) -> bool {
+        key.forgeries.load(Relaxed) >= MOST_FORGERIES
+    }
 }
 
 /// The sending end of a secret. There is only ever one, and any number of threads may seal with it at once.
@@ -26,7 +46,7 @@ pub struct SealingKey {
 }
 
 impl SealingKey {
-    pub(super) fn new(index: u32, secret: Prk) -> Self {
+    fn new(index: u32, secret: Prk) -> Self {
         Self { index, next_counter: AtomicU64::new(0), schedule: KeySchedule::new(Cipher::Aes, secret) }
     }
 
@@ -53,7 +73,7 @@ pub(crate) struct OpeningKey {
 }
 
 impl OpeningKey {
-    pub(super) fn new(secret: Prk) -> Self {
+    fn new(secret: Prk) -> Self {
         Self {
             schedule: KeySchedule::new(Cipher::Aes, secret),
             window: ReplayWindow::default(),
@@ -73,10 +93,6 @@ impl OpeningKey {
         if self.window.admit(counter) { Ok(frame) } else { Err(Refused::Replayed) }
     }
 
-    pub(super) fn has_met_too_many_forgeries(&self) -> bool {
-        self.forgeries.load(Relaxed) >= MOST_FORGERIES
-    }
-
     #[cfg(test)]
     pub(super) fn count_all_forgeries_but_one(&self) {
         self.forgeries.store(MOST_FORGERIES - 1, Relaxed);
@@ -88,6 +104,7 @@ mod tests {
     use neap_cipher::MESSAGES_PER_KEY;
 
     use super::*;
+    use crate::agreement::secret;
     use crate::frame;
 
     const INDEX: u32 = 0x0038_01ff;
@@ -114,7 +131,7 @@ mod tests {
         for counter in [0, MESSAGES_PER_KEY - 1, MESSAGES_PER_KEY] {
             let hex: Vec<_> = sealed(&ends(counter).0, 1).iter().map(|byte| format!("{byte:02x}")).collect();
             let row = format!("| {counter} | `{}` |", hex.concat());
-            assert!(include_str!("../../../../docs/wire/encryption.md").contains(&row), "{row}");
+            assert!(include_str!("../../../docs/wire/encryption.md").contains(&row), "{row}");
         }
     }
 

@@ -1,24 +1,24 @@
 //! Gives the same random and damaged packets to the kernel's relay and to the daemon's plane. The kernel must either leave
 //! a packet as it is, or do what the daemon does. Only root may load the program.
 
-use std::net::{Ipv6Addr, SocketAddrV6};
+mod hops;
+mod wires;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use aya::programs::{TestRun, TestRunOptions};
-use etherparse::{PacketBuilder, SlicedPacket, TransportSlice};
-use neap_config::PORT;
 use neap_core::{Arrival, Count, LinkId, NoTraffic, NodeId, Record, Router, Span, Table, Time};
-use neap_header::{EMPTY_SLOT, Fields, Fixed, FlowLabel, Rule, ecn};
+use neap_header::{EMPTY_SLOT, Fields, Fixed, FlowLabel, Rule, SEAL_MARK, ecn};
 use neap_io::memory::{Datagram, Mail, Memory};
 use neap_packet::DataPacket;
-use neap_packet::path::{PLAIN, Path};
 use neap_plane::{Plane, Snapshot, Tunnel, Tunnels};
 use neap_relay::{Director, Hook, Program, Relay};
 use neap_sandbox::Namespace;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::wires::{LISTEN_PORT, Neighbour, UPLINK, device, end, frame, is_built_in, path, sent, way_to};
 use crate::rig::tunnel;
 use crate::socket::shell;
 
@@ -52,33 +52,23 @@ fn table() -> Table {
     routers[0].table().clone()
 }
 
-/// The address of a link's near or far end.
-fn address(link: u16, is_far: bool) -> Ipv6Addr {
-    Ipv6Addr::new(0xfe80, 0, 0, 0, 0x1234 * link, 0, link, 1 + u16::from(is_far))
-}
-
-fn device(link: u16) -> u32 {
-    100 + u32::from(link)
-}
-
-fn path(link: u16) -> Path {
-    let remote = SocketAddrV6::new(address(link, true), PORT, 0, device(link));
-    Path { local: Some(address(link, false)), ..Path::to(remote, PLAIN) }
-}
-
-fn plane(table: &Table, io: Arc<Memory>, mail: Arc<Mail>) -> Arc<Plane> {
+fn plane(table: &Table, neighbours: &[Neighbour], io: Arc<Memory>, mail: Arc<Mail>) -> Arc<Plane> {
     let tunnel = |link: u16| {
         Some(Tunnel {
             limit: Some(LIMIT),
             copied: ecn::MASK,
+            session: neighbours[usize::from(link)].session.clone(),
             ..tunnel(link.into(), path(link), Arc::default())
         })
     };
-    let config =
-        neap_config::Config::parse("n1.toml".as_ref(), "name = 'n1'\nid = 1\naddresses = ['10.9.0.1/32']");
+    let mut config =
+        neap_config::Config::parse("n1.toml".as_ref(), "name = 'n1'\nid = 1\naddresses = ['10.9.0.1/32']")
+            .unwrap();
+    (config.encryption.key, config.encryption.port) =
+        (Some(neap_config::keys::PrivateKey::new([1; 32])), LISTEN_PORT);
     let tunnels = Tunnels::new((0..=LINKS).map(tunnel).collect(), [].into(), None).into();
-    let plane =
-        Plane::new(Snapshot { table: table.clone(), tunnels, ..Snapshot::empty(&config.unwrap()) }, io, mail);
+    let plane = Plane::new(Snapshot { table: table.clone(), tunnels, ..Snapshot::empty(&config) }, io, mail);
+    plane.listen(&config).unwrap();
     plane.vouch(neap_sys::now() + Span::secs(3600));
     plane.into()
 }
@@ -90,30 +80,54 @@ struct Kernel {
     director: Director,
     plane: Arc<Plane>,
     mail: Arc<Mail>,
+    neighbours: Vec<Neighbour>,
 }
 
 impl Kernel {
     /// Runs a test in a namespace that has the links' interfaces.
     fn test(test: impl FnOnce(Self, &Table)) {
         if !neap_sandbox::is_real_root() {
-            return assert!(Program::load().err().unwrap().contains("user namespace"));
+            return assert!(Program::load(8).err().unwrap().contains("user namespace"));
         }
         let work = || {
-            (0..=LINKS).try_for_each(|link| {
+            (0..=2).try_for_each(|link| {
                 shell(&format!("ip link add to{link} index {} type bridge", device(link)))
             })?;
             let (table, mail, (program, mut hook)) =
-                (table(), Arc::<Mail>::default(), Program::load().unwrap());
-            hook.set_links(&(0..=LINKS).map(|link| (device(link), LinkId(link))).collect())?;
-            let (state, plane) = (program.state, plane(&table, Memory::new(), mail.clone()));
+                (table(), Arc::<Mail>::default(), Program::load(8).unwrap());
+            hook.set_links(&(0..2).map(|link| (device(link), LinkId(link))).collect())?;
+            let neighbours: Vec<_> = (0..=LINKS).map(Neighbour::new).collect();
+            let (state, plane) = (program.state, plane(&table, &neighbours, Memory::new(), mail.clone()));
             let mut director = Director::new(Relay::new(plane.clone(), Some(Ok(program))).into());
             director.renew(neap_sys::now(), Span::secs(3600));
-            (0..=LINKS)
-                .for_each(|link| state.links[usize::from(link)].local.set(address(link, false).octets()));
-            test(Self { hook, state, director, plane, mail }, &table);
+            let mut kernel = Self { hook, state, director, plane, mail, neighbours };
+            (0..=LINKS).for_each(|link| kernel.connect(link));
+            test(kernel, &table);
             Ok(())
         };
         Namespace::new().unwrap().within(work).unwrap();
+    }
+
+    /// Does what the link's first packets and the daemon's other threads would.
+    fn connect(&mut self, link: u16) {
+        let neighbour = &self.neighbours[usize::from(link)];
+        neighbour.agree(0);
+        if !is_built_in(link) {
+            return self.state.links[usize::from(link)].local.set(end(link, false).ip().octets());
+        }
+        let way = &self.director.relay().built_in(LinkId(link)).unwrap().way;
+        way.open(way.wanted.load(Relaxed), UPLINK, &way_to(link), u64::MAX);
+        assert!(!self.relays(link, &neighbour.message(&[0xc0; 30], 11, false)));
+    }
+
+    /// What the neighbours find in these, each with what its hop message said of it.
+    fn opened(&self, sent: Vec<Datagram>) -> Vec<(Datagram, Option<(bool, u8)>)> {
+        let open = |datagram: Datagram| {
+            let link = (0..=LINKS).position(|link| path(link) == datagram.path).unwrap();
+            let (bytes, front) = self.neighbours[link].open(datagram.bytes);
+            (Datagram { bytes, ..datagram }, front)
+        };
+        sent.into_iter().map(open).collect()
     }
 
     /// Says that the daemon has dealt with all that it was given, and will do so at once from now on.
@@ -123,7 +137,7 @@ impl Kernel {
 
     /// Gives the program's verdict, and the frame after it. A `stride` makes the frame a run.
     fn run(&mut self, link: u16, frame: &[u8], stride: usize) -> (u32, Vec<u8>) {
-        let (mut context, mut out) = ([0_u32; 48], vec![0; frame.len()]);
+        let (mut context, mut out) = ([0_u32; 48], vec![0; frame.len() + 100]);
         (context[10], context[44]) = (device(link), stride as u32);
         let context = context.map(u32::to_ne_bytes);
         let options = TestRunOptions {
@@ -132,35 +146,14 @@ impl Kernel {
             ctx_in: Some(context.as_flattened()),
             ..TestRunOptions::new()
         };
-        (self.hook.entry().test_run(options).unwrap().return_value, out)
+        let result = self.hook.entry().test_run(options).unwrap();
+        out.truncate(result.data_size_out as usize);
+        (result.return_value, out)
     }
 
     fn relays(&mut self, link: u16, datagram: &[u8]) -> bool {
         self.run(link, &frame(link, 0, datagram), 0).0 == REDIRECT
     }
-}
-
-fn frame(link: u16, tos: u8, datagram: &[u8]) -> Vec<u8> {
-    let [from, to] = [true, false].map(|is_far| address(link, is_far).octets());
-    let builder = PacketBuilder::ethernet2([2; 6], [4; 6]).ipv6(from, to, 64).udp(PORT, PORT);
-    let mut frame = vec![0; builder.size(datagram.len())];
-    builder.write_to_slice(&mut frame, datagram).unwrap();
-    (frame[14], frame[15]) = (0x60 | tos >> 4, tos << 4);
-    frame
-}
-
-/// What a frame that the kernel has sent is to the link's far end. Its checksum must be right, unless it is a run.
-fn sent(frame: &[u8], stride: usize) -> Vec<Datagram> {
-    let packet = SlicedPacket::from_ethernet(frame).unwrap();
-    let (ip, Some(TransportSlice::Udp(udp))) = (packet.net.unwrap(), packet.transport) else {
-        panic!("no UDP")
-    };
-    let ip = ip.ipv6_ref().unwrap().header().to_header();
-    assert!(stride != 0 || udp.to_header().calc_checksum_ipv6(&ip, udp.payload()) == Ok(udp.checksum()));
-    let link = Ipv6Addr::from(ip.destination).segments()[6];
-    assert_eq!([ip.source, ip.destination], [false, true].map(|is_far| address(link, is_far).octets()));
-    let datagram = |bytes: &[u8]| Datagram { path: path(link), tos: ip.traffic_class, bytes: bytes.into() };
-    udp.payload().chunks(if stride == 0 { usize::MAX } else { stride }).map(datagram).collect()
 }
 
 /// A packet that has come over a link by this trail, with this in the node's slot.
@@ -192,8 +185,8 @@ fn ordinary(table: &Table, hash: u16, payload: &[u8]) -> Vec<u8> {
     )
 }
 
-/// Also says whether the packet is so ordinary that the kernel must not leave it to the daemon, if that can relay it.
-fn random_datagram(random: &mut ChaCha8Rng, table: &Table, link: u16) -> (Vec<u8>, bool) {
+/// Also gives the length of its header, and says whether the packet is so ordinary that the kernel must not leave it to the daemon, if that can relay it.
+fn random_datagram(random: &mut ChaCha8Rng, table: &Table, link: u16) -> (Vec<u8>, usize, bool) {
     let fields = Fields {
         label: random.random_range(0..32),
         tag: table.port(LinkId(link)).map_or(0, |port| port.inbound.0 as u16),
@@ -205,6 +198,7 @@ fn random_datagram(random: &mut ChaCha8Rng, table: &Table, link: u16) -> (Vec<u8
         flow: FlowLabel { hash: random.random(), ..FlowLabel::default() },
         slots_ahead: random.random_range(0..8),
         has_tenant: random.random(),
+        is_sealed: random.random_ratio(if is_built_in(link) { 15 } else { 8 }, 16),
         ..Fields::default()
     };
     let nodes = random.random_range(0..5) * random.random_range(0..6);
@@ -218,14 +212,16 @@ fn random_datagram(random: &mut ChaCha8Rng, table: &Table, link: u16) -> (Vec<u8
         [&[], &[0x14, a, b, c, d], &[0x98, 0, 0, 0, 1, a, b, c, d, 0x14, d, c, b, a], &[0x30]];
     let payload: Vec<u8> = (0..random.random_range(1..LIMIT + 20)).map(|_| random.random()).collect();
     let datagram = datagram(fields, &trail, slot, options[random.random_range(0..4)], &payload);
+    let header = datagram.len() - payload.len();
     let has_way =
         table.port(LinkId(slot)).is_some_and(|port| slot != link && !trail.contains(&port.neighbour.0));
     let is_ordinary = nodes <= 16
         && fields.slots_ahead > 0
         && fields.dest != 0
         && datagram.len() <= LIMIT
+        && (!fields.is_sealed || header + SEAL_MARK <= 80 && payload.len() >= SEAL_MARK + 16)
         && (slot == EMPTY_SLOT || has_way);
-    (datagram, is_ordinary)
+    (datagram, header, is_ordinary)
 }
 
 #[test]
@@ -233,12 +229,12 @@ fn the_kernel_and_the_daemon_agree_on_a_million_random_and_damaged_packets() {
     Kernel::test(|mut kernel, table| {
         let seed = std::env::var("NEAP_SEED").map_or(1, |seed| seed.parse().unwrap());
         let (random, memory) = (&mut ChaCha8Rng::seed_from_u64(seed), Memory::new());
-        let daemon = plane(table, memory.clone(), Arc::default());
-        let (mut relayed, mut left) = (0, 0);
+        let daemon = plane(table, &kernel.neighbours, memory.clone(), Arc::default());
+        let (mut relayed, mut left) = ([[0; 2]; 2], 0);
         kernel.catch_up();
         for number in 0..1_000_000 {
             let (link, tos) = (random.random_range(0..=LINKS), random.random::<u8>() & random.random::<u8>());
-            let (mut datagram, is_ordinary) = random_datagram(random, table, link);
+            let (mut datagram, header, is_ordinary) = random_datagram(random, table, link);
             let damages = random.random_range(0..2) * random.random_range(1..4);
             for _ in 0..damages {
                 let at = random.random_range(0..datagram.len().min(40));
@@ -248,9 +244,17 @@ fn the_kernel_and_the_daemon_agree_on_a_million_random_and_damaged_packets() {
                     datagram[at] ^= 1 << random.random_range(0..8)
                 }
             }
-            let mut frame = frame(link, tos, &datagram);
+            let is_last = datagram.get(6..8) == Some(&[0, 1]);
+            let message_of =
+                |kernel: &Kernel| kernel.neighbours[usize::from(link)].message(&datagram, header, is_last);
+            let mut message = message_of(&kernel);
+            // The underlay changes a hop message, and mends UDP's checksum.
+            let is_altered = is_built_in(link) && random.random_ratio(1, 10);
+            let at = random.random_range(0..message.len());
+            message[at] ^= u8::from(is_altered) << random.random_range(0..8);
+            let mut frame = frame(link, tos, &message);
             // The tunnel damages what the checksum covers.
-            let is_broken = random.random_ratio(1, 20);
+            let is_broken = !is_altered && random.random_ratio(1, 20);
             let at = random.random_range(18..frame.len());
             frame[at] ^= u8::from(is_broken && at != 21) << random.random_range(0..8);
             let is_broken = is_broken && at != 21;
@@ -260,7 +264,16 @@ fn the_kernel_and_the_daemon_agree_on_a_million_random_and_damaged_packets() {
                 assert_eq!(out, frame, "{}", case());
                 left += 1;
             }
-            if is_broken {
+            if is_altered || is_built_in(link) && !frame.ends_with(&message) {
+                let hops = &kernel.neighbours[usize::from(link)].session.as_ref().unwrap().hops;
+                assert!(
+                    verdict == NEXT && hops.open(&mut out[frame.len() - message.len()..].to_vec()).is_err(),
+                    "{}",
+                    case()
+                );
+                continue;
+            }
+            if is_broken && !is_built_in(link) {
                 // One in 65,536 looks as if a device had yet to finish its checksum. The damage then stays in the checksum.
                 assert!(verdict == NEXT || (frame[60..62] == unfinished_checksum(&frame)), "{}", case());
                 continue;
@@ -272,21 +285,47 @@ fn the_kernel_and_the_daemon_agree_on_a_million_random_and_damaged_packets() {
                 assert_eq!(Vec::from_iter(posted), [(LinkId(link), datagram)], "{}", case());
                 continue;
             }
-            memory.arrive(Datagram { path: path(link), tos, bytes: datagram });
+            if verdict == REDIRECT && is_built_in(link) {
+                // The daemon takes the kernel's message for a replay, so it sends only what it gets in another.
+                memory.arrive(Datagram {
+                    path: path(link),
+                    tos,
+                    bytes: std::mem::replace(&mut message, message_of(&kernel)),
+                });
+            }
+            let is_replayed = verdict == REDIRECT && is_built_in(link);
+            let replays = daemon.totals.replay_drops.load(Relaxed) + u64::from(is_replayed);
+            memory.arrive(Datagram { path: path(link), tos, bytes: message });
             memory.step(&daemon);
-            let mut by_daemon = memory.take_sent();
+            assert!(!is_built_in(link) || daemon.totals.replay_drops.load(Relaxed) == replays, "{}", case());
+            let mut by_daemon = kernel.opened(memory.take_sent());
             if verdict == NEXT {
-                assert!(by_daemon.is_empty() || !is_ordinary || damages > 0, "{}", case());
+                assert!(by_daemon.is_empty() || !is_ordinary || damages > 0 || is_broken, "{}", case());
                 continue;
             }
-            let mut by_kernel = sent(&out, 0).remove(0);
-            relayed += 1;
+            let (mut by_kernel, front) = kernel.opened(sent(&out, 0)).remove(0);
+            relayed[usize::from(is_built_in(link))][usize::from(front.is_some())] += 1;
             // The kernel copies fields that only the next daemon reads, which must find the same in them.
             let Ok(packet) = DataPacket::parse(&mut by_kernel.bytes) else {
                 assert!(damages > 0 && by_daemon.is_empty(), "{}", case());
                 continue;
             };
-            let [Datagram { path, tos, bytes }] = &mut by_daemon[..] else { panic!("{}", case()) };
+            let [(Datagram { path, tos, bytes }, daemons_front)] = &mut by_daemon[..] else {
+                panic!("{}", case())
+            };
+            assert_eq!(
+                front.map(|(is_last, _)| is_last),
+                daemons_front.map(|(is_last, _)| is_last),
+                "{}",
+                case()
+            );
+            assert!(
+                front
+                    .is_none_or(|(_, words)| 8 * usize::from(words) >= datagram.len().min(header + SEAL_MARK))
+                    || damages > 0,
+                "{}",
+                case()
+            );
             assert_eq!(
                 (*path, *tos, DataPacket::parse(bytes)),
                 (by_kernel.path, by_kernel.tos, Ok(packet)),
@@ -295,8 +334,9 @@ fn the_kernel_and_the_daemon_agree_on_a_million_random_and_damaged_packets() {
             );
         }
         kernel.director.collect();
-        assert_eq!(kernel.plane.totals.read().relayed, relayed);
-        assert!(relayed > 150_000 && left > 150_000, "{relayed} were relayed, and {left} left to the daemon");
+        assert_eq!(kernel.plane.totals.read().relayed, relayed.as_flattened().iter().sum::<u64>());
+        let has_all_kinds = relayed.as_flattened().iter().all(|&relayed| relayed > 10_000);
+        assert!(has_all_kinds && left > 150_000, "{relayed:?} were relayed, and {left} left to the daemon");
     });
 }
 

@@ -1,0 +1,106 @@
+//! Gives a packet the Ethernet, IP and UDP headers of its next tunnel, whichever it came with, and sends it.
+
+use core::sync::atomic::Ordering::Relaxed;
+
+use super::datagram::{Datagram, ETHERNET, OUTER_HEADERS_V4, UDP, UDP_HEADER, fold, narrow};
+use super::kernel::{IPV4, IPV6, Packet};
+use crate::built_in::Way;
+use crate::{Link, MARK, OUTER_HEADERS, PORT};
+
+/// So many bytes lie in front of the Ethernet header.
+const LEAD: usize = 2;
+
+/// The headers as words, laid out as a [`Way`] has them. Their lengths, checksums and TOS are zero until they are sent.
+pub struct Frame {
+    words: [u64; 8],
+    device: u32,
+    /// The host has yet to find the Ethernet header, or to leave it out.
+    is_for_interface: bool,
+}
+
+/// A number as it lies in a word.
+fn field(number: impl Into<usize>) -> u64 {
+    (number.into() as u16).to_be().into()
+}
+
+fn halves(word: u64) -> u64 {
+    (word >> 32) + (word & 0xffff_ffff)
+}
+
+impl Frame {
+    pub fn by_way(way: &Way) -> Self {
+        let words = way.headers.each_ref().map(|word| word.load(Relaxed));
+        Self { words, device: way.device.load(Relaxed), is_for_interface: false }
+    }
+
+    pub fn by_interface(link: &Link, device: u32) -> Self {
+        let ([a, b], [c, d]) = (link.local.get(), link.remote.get());
+        let (ip, ports) = (0x60 | u64::from(UDP) << 48, field(PORT) << 16 | field(PORT));
+        Self { words: [0, field(IPV6) << 48, ip, a, b, c, d, ports], device, is_for_interface: true }
+    }
+
+    fn is_v4(&self) -> bool {
+        self.words[1] >> 48 == field(IPV4)
+    }
+
+    /// Where the UDP payload lies, once the packet has [room](Self::make_room) for these headers.
+    pub fn start(&self) -> usize {
+        ETHERNET + if self.is_v4() { OUTER_HEADERS_V4 } else { OUTER_HEADERS }
+    }
+
+    /// Makes the packet as long as these headers and a payload of `length` bytes. The payload keeps what it begins with.
+    #[inline(never)]
+    pub fn make_room(&self, datagram: &Datagram, length: usize) -> Option<()> {
+        let packet = datagram.packet;
+        if datagram.start == datagram.outer {
+            packet.grow_head(ETHERNET)?;
+        }
+        if self.start() != ETHERNET + datagram.outer {
+            packet.change_version(if self.is_v4() { IPV4 } else { IPV6 })?;
+        }
+        if length == datagram.length { Some(()) } else { packet.resize(self.start() + length) }
+    }
+
+    /// A hop limit of zero leaves the host's own.
+    #[inline(never)]
+    pub fn mark(&mut self, tos: u8, hop_limit: u8) {
+        let (is_v4, [.., first, second, _, _, _, _]) = (self.is_v4(), &mut self.words);
+        *first |= if is_v4 { field(tos) } else { field(u16::from(tos) << 4) };
+        match hop_limit {
+            0 => {}
+            _ if is_v4 => *second = *second & !0xff | u64::from(hop_limit),
+            _ => *first = *first << 8 >> 8 | u64::from(hop_limit) << 56,
+        }
+    }
+
+    /// Sends a payload of this length, whose words add up to `sum`. The checksums of a run are made later, and need no sum.
+    #[inline(never)]
+    pub fn send(&mut self, packet: Packet, length: usize, sum: u64) -> Option<()> {
+        let (start, is_v4, with_udp) = (self.start(), self.is_v4(), field(length + UDP_HEADER));
+        // A checksum of all ones adds nothing, whether the kernel finishes it later or not.
+        let length_and_checksum = with_udp | 0xffff << 16;
+        let words = &mut self.words;
+        let (addresses, ports) = if is_v4 {
+            words[2] |= field(length + OUTER_HEADERS_V4) << 16;
+            let destination = words[4] & 0xffff_ffff;
+            words[3] |= u64::from(!fold(narrow(halves(words[2]) + halves(words[3]) + destination))) << 16;
+            words[5] = length_and_checksum;
+            ((words[3] >> 32) + destination, words[4] >> 32)
+        } else {
+            let ports = words[7] & 0xffff_ffff;
+            (words[2], words[7]) = (words[2] | with_udp << 32, ports | length_and_checksum << 32);
+            (words[3..7].iter().copied().map(halves).sum(), ports)
+        };
+        packet.store_words(0, words, LEAD, start)?;
+        packet.mend_checksum(
+            start - 2,
+            narrow(addresses + field(UDP) + with_udp),
+            narrow(ports + with_udp + sum),
+        )?;
+        packet.set_mark(MARK);
+        match self.is_for_interface {
+            true => packet.send(self.device, [words[5], words[6]]),
+            false => packet.send_frame(self.device),
+        }
+    }
+}

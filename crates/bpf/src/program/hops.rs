@@ -1,0 +1,264 @@
+//! Relays sealed packets from a built-in tunnel, onto one, or both. The decision is [that of any other packet](super::transit).
+//!
+//! A message is checked on a copy, and its counter is noted only once it is certain to be relayed. So whatever goes to the
+//! daemon is as it came, and new to the replay window that the two share. All of a run is checked before any of it is changed.
+//! The verifier could not follow a loop over a whole run, so two stages take a few datagrams each, and then call themselves.
+
+use core::sync::atomic::Ordering::Relaxed;
+
+use neap_header::SEAL_MARK;
+
+use super::datagram::Datagram;
+use super::frame::Frame;
+use super::kernel::{self, Action, Packet, Stage};
+use super::transit::{self, DATA_PIECE, Plan};
+use super::workspace::{MOST_COVERED, Workspace};
+use super::{Arrived, control};
+use crate::built_in::{BuiltIn, OpeningSlot, SealingSlot};
+use crate::hop::{self, FRONT};
+use crate::state::entry;
+use crate::{End, State};
+
+/// So many datagrams make one call of a stage. The kernel allows 33 calls, and a run of 64 then takes 29.
+const STEPS: usize = 5;
+/// Before a key's first message, a pause of this length may have been filled by packets in WireGuard's format.
+const PAUSE_US: u32 = 1000;
+
+pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {
+    let mut datagram = Datagram::new(packet);
+    datagram.read()?;
+    let [4, 0, 0, 0, a, b, c, d, .., flags] = packet.get::<13>(datagram.start)? else { return None };
+    let (index, is_last) = (u32::from_le_bytes([a, b, c, d]), flags >= 0x80);
+    let built_in = kernel::built_in(index >> 20).filter(|it| it.port.load(Relaxed) == datagram.port)?;
+    // Only a control message has an odd length. If it is in a run of data, it is the last.
+    if datagram.place(datagram.count() - 1).1 % 2 == 1 {
+        control::stamp(state.link(index >> 20)?, &datagram, datagram.count() - 1);
+    }
+    let slot = u64::from(built_in.opening[1].key.loan().index() == index);
+    let loan = entry(&built_in.opening, slot).key.loan();
+    if is_last || !hop::is_hop_index(index) || loan.index() != index {
+        return None;
+    }
+    let arrived @ &Arrived { link, from, now, .. } = &Arrived::new(state, index >> 20, &datagram)?;
+    (work.passage.opening, work.passage.bytes, work.passage.longest) = ((slot, loan), 0, 0);
+    if from.device != End::BUILT_IN {
+        return None;
+    }
+    if follows_pause(built_in, index, now)
+        || open(&datagram, built_in, work, 0).is_none()
+        || work.heads[0].first_byte() == DATA_PIECE
+    {
+        link.all_flows.begin(now);
+        return None;
+    }
+    let front = work.heads[0].front;
+    let most = (front.rest_offset() - FRONT).min(usize::from(front.length).saturating_sub(1));
+    plan(arrived, work, most)?;
+    if datagram.is_run() {
+        (work.passage.link, work.passage.from, work.passage.now) = (arrived.number, from.pack(), now);
+        work.passage.done = 1;
+        work.begin_comparing();
+        return packet.go_to(Stage::CheckRun);
+    }
+    match opening(built_in, work).window.try_admit(loan, front.counter)? {
+        true => Some(send_one(arrived, work).unwrap_or(Action::Drop)),
+        // The daemon refuses it too, and counts it.
+        false => None,
+    }
+}
+
+pub fn to_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {
+    let mut datagram = Datagram::new(packet);
+    datagram.read()?;
+    let arrived @ &Arrived { link, now, .. } =
+        &Arrived::new(state, kernel::link_of(packet.device())?, &datagram)?;
+    let length = datagram.length;
+    work.heads[0].read_datagram(&datagram)?;
+    plan(arrived, work, (8 * MOST_COVERED).min(length.saturating_sub(1) / 8 * 8).saturating_sub(SEAL_MARK))?;
+    let covered = (work.plan.header_length + SEAL_MARK).next_multiple_of(8);
+    (work.heads[0].front.covered, work.passage.bytes, work.passage.longest) =
+        ((covered / 8) as u8, length, length);
+    if work.read_rest(&datagram, 0, datagram.start + covered, length - covered).is_none() {
+        link.all_flows.begin(now);
+        return None;
+    }
+    datagram.verify()?;
+    if transit::note_new(state, &datagram, &work.plan).is_none() {
+        link.repeats.fetch_add(1, Relaxed);
+        return Some(Action::Drop);
+    }
+    Some(send_one(arrived, work).unwrap_or(Action::Drop))
+}
+
+/// Whether this is the first message of a key, and none has just come with another. A sender that had no key meanwhile has used
+/// WireGuard's format, and those packets may still be in the daemon's socket.
+fn follows_pause(built_in: &BuiltIn, index: u32, now: u64) -> bool {
+    let last = built_in.last_message.load(Relaxed);
+    built_in.last_message.store(u64::from(index) << 32 | now & 0xffff_ffff, Relaxed);
+    (last >> 32) as u32 != index && (now as u32).wrapping_sub(last as u32) > PAUSE_US
+}
+
+fn opening<'a>(built_in: &'a BuiltIn, work: &Workspace) -> &'a OpeningSlot {
+    entry(&built_in.opening, work.passage.opening.0)
+}
+
+fn sealing<'a>(built_in: &'a BuiltIn, work: &Workspace) -> &'a SealingSlot {
+    entry(&built_in.sealing, work.passage.sealing.0)
+}
+
+/// Fills the head of this number, if its message is authentic.
+fn open(datagram: &Datagram, built_in: &BuiltIn, work: &mut Workspace, number: usize) -> Option<()> {
+    work.head(number).read_message(datagram, number)?;
+    let (front, (at, length)) = (work.head(number).front, datagram.place(number));
+    work.read_rest(datagram, number, at + front.rest_offset(), length - front.rest_offset())?;
+    let (slot, loan) = (opening(built_in, work), work.passage.opening.1);
+    work.head(number).reveal(&slot.key, loan)?;
+    work.passage.bytes += usize::from(front.length);
+    work.passage.longest = work.passage.longest.max(front.length.into());
+    Some(())
+}
+
+/// Decides about the first datagram, whose header has at `most` so many bytes, and takes counters if it is to leave by a built-in
+/// tunnel. It fails if the daemon is to have the packet.
+fn plan(arrived: &Arrived<'_>, work: &mut Workspace, most: usize) -> Option<()> {
+    let Workspace { plan, heads: [head, ..], .. } = work;
+    *plan =
+        Plan::new(head.fixed().filter(|fixed| ![0, arrived.state.me.load(Relaxed)].contains(&fixed.dest()))?);
+    let can_leave = plan.fixed.is_sealed()
+        && transit::read_rest(head, most, plan).is_some()
+        && transit::decide(arrived, head.front.length.into(), plan).is_some()
+        && prepare_leaving(arrived, work).is_some();
+    (!transit::must_follow(arrived, &work.plan.fixed, !can_leave)).then_some(())
+}
+
+#[inline(never)]
+fn prepare_leaving(&Arrived { from, datagram, now, .. }: &Arrived<'_>, work: &mut Workspace) -> Option<()> {
+    let (is_from_built_in, is_to_built_in) =
+        (from.device == End::BUILT_IN, work.plan.device == End::BUILT_IN);
+    // The datagrams of a run cannot change their lengths.
+    if !(is_from_built_in && is_to_built_in) && datagram.is_run() {
+        return None;
+    }
+    if !is_to_built_in {
+        return is_from_built_in.then_some(());
+    }
+    let onto = kernel::built_in(work.plan.sender.link.into()).filter(|onto| onto.way.is_open(now))?;
+    let slot = onto.sealing_now.load(Relaxed).into();
+    let loan = Some(entry(&onto.sealing, slot).key.loan()).filter(|loan| loan.index() != 0)?;
+    work.passage.sealing = (slot, loan);
+    work.passage.counter = entry(&onto.sealing, slot).reserve(loan, datagram.count() as u64)?;
+    Some(())
+}
+
+/// Makes the head of this number that of a message for the next tunnel.
+fn conceal(onto: &BuiltIn, work: &mut Workspace, number: usize) -> Option<()> {
+    let (slot, loan) = (sealing(onto, work), work.passage.sealing.1);
+    let (counter, is_last) = (work.passage.counter + number as u64, work.plan.is_last);
+    work.head(number).conceal(&slot.key, loan, counter, is_last)
+}
+
+fn send_one(arrived: &Arrived<'_>, work: &mut Workspace) -> Option<Action> {
+    let (datagram, link) = (arrived.datagram, work.plan.sender.link.into());
+    work.heads[0].step(&work.plan, arrived.from.neighbour);
+    let (has_front, front) = (work.plan.device == End::BUILT_IN, work.heads[0].front);
+    let (mut frame, length, rest_offset) = if has_front {
+        let onto = kernel::built_in(link)?;
+        conceal(onto, work, 0)?;
+        (Frame::by_way(&onto.way), hop::message_length(front.length.into()), front.rest_offset())
+    } else {
+        let frame = Frame::by_interface(arrived.state.link(link)?, work.plan.device);
+        (frame, front.length.into(), front.rest_offset() - FRONT)
+    };
+    frame.make_room(datagram, length)?;
+    work.heads[0].write(datagram, frame.start(), has_front)?;
+    if length != datagram.length && length > rest_offset {
+        work.write_rest(datagram, frame.start() + rest_offset, length - rest_offset)?;
+    }
+    send(arrived, work, &mut frame, length, work.heads[0].sum(has_front))
+}
+
+fn send(
+    arrived: &Arrived<'_>,
+    work: &Workspace,
+    frame: &mut Frame,
+    length: usize,
+    sum: u64,
+) -> Option<Action> {
+    let Workspace { plan, passage, .. } = work;
+    let onto = arrived.state.link(plan.sender.link.into())?;
+    let hop_limit = match plan.device {
+        End::BUILT_IN if plan.is_last => 0,
+        End::BUILT_IN => crate::hop_limit(passage.counter),
+        _ => plan.hop_limit,
+    };
+    frame.mark(plan.tos(onto), hop_limit);
+    frame.send(arrived.datagram.packet, length, sum)?;
+    transit::count(arrived, plan, onto, passage.bytes, passage.longest);
+    Some(Action::Redirect)
+}
+
+/// The run that an earlier stage has begun.
+fn resume<'a>(state: &'a State, datagram: &'a mut Datagram, work: &Workspace) -> Option<Arrived<'a>> {
+    datagram.read()?;
+    let (number, from, now) = (work.passage.link, End::unpack(work.passage.from), work.passage.now);
+    Some(Arrived { state, link: state.link(number)?, number, from, datagram, now })
+}
+
+pub fn check_run(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {
+    let mut datagram = Datagram::new(packet);
+    let Arrived { link, number, datagram, now, .. } = resume(state, &mut datagram, work)?;
+    let (built_in, onto) = (kernel::built_in(number)?, state.link(work.plan.sender.link.into())?);
+    let is_new = |work: &mut Workspace, number| {
+        let counter = work.head(number).front.counter;
+        opening(built_in, work).window.is_new(work.passage.opening.1, counter).then_some(())
+    };
+    let mut check = || {
+        for _ in 0..STEPS {
+            let next = work.passage.done;
+            is_new(work, next - 1)?;
+            if next >= datagram.count() {
+                (work.passage.longest <= onto.limit.load(Relaxed) as usize).then_some(())?;
+                packet.make_writable(datagram.start + datagram.length)?;
+                work.passage.done = 0;
+                return packet.go_to(Stage::SendRun);
+            }
+            open(datagram, built_in, work, next)?;
+            work.compare(next)?;
+            work.passage.done += 1;
+        }
+        packet.go_to(Stage::CheckRun)
+    };
+    check();
+    link.all_flows.begin(now);
+    None
+}
+
+pub fn send_run(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {
+    let mut datagram = Datagram::new(packet);
+    let arrived @ &Arrived { number, from, datagram, .. } = &resume(state, &mut datagram, work)?;
+    let (built_in, onto) = (kernel::built_in(number)?, kernel::built_in(work.plan.sender.link.into())?);
+    let mut rewrite = || {
+        for _ in 0..STEPS {
+            let next = work.passage.done;
+            if next >= datagram.count() {
+                let mut frame = Frame::by_way(&onto.way);
+                frame.make_room(datagram, datagram.length)?;
+                return send(arrived, work, &mut frame, datagram.length, 0);
+            }
+            let (window, loan) = (&opening(built_in, work).window, work.passage.opening.1);
+            let Workspace { plan, heads, .. } = work;
+            let head = &mut heads[core::hint::black_box(next) % heads.len()];
+            // Only a replay that another core has taken a moment ago can fail here, or a key that has just ended.
+            if (0..2).find_map(|_| window.try_admit(loan, head.front.counter)) == Some(true) {
+                head.step(plan, from.neighbour);
+                conceal(onto, work, next);
+            } else {
+                head.erase();
+            }
+            work.head(next).write(datagram, datagram.place(next).0, true)?;
+            work.passage.done += 1;
+        }
+        packet.go_to(Stage::SendRun)
+    };
+    rewrite().or(Some(Action::Drop))
+}
