@@ -217,6 +217,7 @@ fn random_datagram(random: &mut ChaCha8Rng, table: &Table, link: u16) -> (Vec<u8
         table.port(LinkId(slot)).is_some_and(|port| slot != link && !trail.contains(&port.neighbour.0));
     let is_ordinary = nodes <= 16
         && fields.slots_ahead > 0
+        && nodes + 1 < fields.ttl
         && fields.dest != 0
         && datagram.len() <= LIMIT
         && (!fields.is_sealed || header + SEAL_MARK <= 80 && payload.len() >= SEAL_MARK + 16)
