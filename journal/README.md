@@ -31,6 +31,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 [The leads on answers and tunnels](leads-of-answers-and-tunnels.md) says what became of those.
 - [Owning the seal (bugs 1149, 1156 and 1157)](owning-the-seal.md)
 - [The last leaks: swap, a stale seal, and a dead branch's lap](the-last-leaks.md)
+- [A limit on size, lost batches and a dead IP version (bugs 1168, 1169, 1174 and 1178)](tunnels-that-fail-in-part.md)
 - [Bypassing an exit is explicit](explicit-bypass.md)
 - [Bug 640: leaks when another program flushes what Neap wrote](both-defences-down.md)
 - [Bug 655: a gateway's ICMP errors came from another tenant](bug-655-a-gateways-own-errors.md)

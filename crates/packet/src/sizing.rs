@@ -7,6 +7,9 @@
 //! A few coarse sizes are tried beside it, and steps of each power of two from the largest that has passed, which
 //! close in on the exact size whatever is lost or late. A tunnel that is known to be narrow is tested with one try.
 //!
+//! A flow that takes a new path reaches each tunnel only once the one before has begun to cut. So a size that is new to a
+//! tunnel is cut after a few misses, which take two turns, and the verdict follows while the flow goes on.
+//!
 //! All of a node's probes share one [`ProbeBudget`], from which its tunnels are served in the order of [`Sizing::due`].
 
 use neap_core::{Span, Time};
@@ -79,12 +82,18 @@ struct Test {
     /// The number of misses that shows the tunnel to be narrow.
     needed: u8,
     passed: usize,
+    /// The last test was of a smaller size, or the tunnel has been idle since.
+    is_new: bool,
 }
 
 /// The answer to a probe.
 pub fn answer(probe: &[u8]) -> Option<[u8; HEADER]> {
     let &[SIZE_PROBE, number, high, low] = probe.first_chunk()? else { return None };
     Some([SIZE_ANSWER, number, high, low])
+}
+
+fn rung_for(size: usize) -> usize {
+    RUNGS.into_iter().find(|&rung| rung <= size).unwrap_or(LEAST_LIMIT)
 }
 
 impl Sizing {
@@ -105,12 +114,13 @@ impl Sizing {
 
     /// Datagrams larger than this are to be cut into pieces, if only as a precaution.
     pub fn cut_at(&self) -> Option<usize> {
-        self.limit().or(self.precaution.map(|(limit, _)| limit))
+        let doubted = self.test.as_ref().filter(|it| it.is_new && it.misses >= FEW_MISSES);
+        self.limit().or(self.precaution.map(|(limit, _)| limit)).or(doubted.map(|it| rung_for(it.passed)))
     }
 
     /// Datagrams larger than this must be cut into pieces.
     pub fn limit(&self) -> Option<usize> {
-        self.carries().map(|carries| RUNGS.into_iter().find(|&rung| rung <= carries).unwrap_or(LEAST_LIMIT))
+        self.carries().map(rung_for)
     }
 
     /// When the test that is under way fell due, or else when the next one does.
@@ -141,11 +151,21 @@ impl Sizing {
             && (self.largest > LEAST_LIMIT || self.narrow.is_some())
             && (now >= self.next_test || self.largest.min(ceiling) > self.tested)
         {
+            let is_new = self.wanted().min(ceiling) > self.tested;
             (self.tested, self.largest) = (self.wanted().min(ceiling), 0);
             let due = self.next_test.min(now);
             (self.number, self.next_test) = (self.number.wrapping_add(1), now + EVERY);
-            self.test =
-                Some(Test { due, tries: 0, last_try: now, misses: 0, needed: MISSES, passed: LEAST_LIMIT });
+            self.test = Some(Test {
+                due,
+                tries: 0,
+                last_try: now,
+                misses: 0,
+                needed: MISSES,
+                passed: LEAST_LIMIT,
+                is_new,
+            });
+        } else if self.test.is_none() && now >= self.next_test {
+            self.tested = 0;
         }
         let Some(test) = &mut self.test else { return };
         let overdue = now - test.last_try >= PATIENCE;
@@ -256,10 +276,17 @@ impl ProbeBudget {
         let (mut polled, mut probes) = (sizing.clone(), Vec::new());
         polled.poll(now, 0, |probe| probes.push(probe.to_vec()));
         let charge: usize = probes.iter().map(|probe| (probe.len() + overhead).max(LEAST_CHARGE)).sum();
-        let paid_until = self.paid_until.max(now) + Span::secs(charge as u64) / BUDGET;
-        (paid_until - now <= Span::secs(BURST_BYTES) / BUDGET).then(|| {
-            (self.paid_until, *sizing) = (paid_until, polled);
+        self.pay(now, charge).then(|| {
+            *sizing = polled;
             probes
         })
+    }
+
+    /// Takes so many bytes, if they can be afforded.
+    pub fn pay(&mut self, now: Time, bytes: usize) -> bool {
+        let paid_until = self.paid_until.max(now) + Span::secs(bytes as u64) / BUDGET;
+        let can_afford = paid_until - now <= Span::secs(BURST_BYTES) / BUDGET;
+        self.paid_until = if can_afford { paid_until } else { self.paid_until };
+        can_afford
     }
 }

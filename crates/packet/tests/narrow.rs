@@ -284,3 +284,22 @@ fn sixteen_tunnels_that_narrow_together_are_measured_within_ten_seconds() {
         assert!(found <= Time(0) + Span::secs(6), "{found:?} for {most} bytes");
     }
 }
+
+#[test]
+fn a_size_that_is_new_to_a_tunnel_is_cut_after_a_few_misses_and_a_proven_one_is_not() {
+    for (size, carries, cut) in [(8000, 1420, 1340), (8000, 1250, 1200), (1372, 1000, 900)] {
+        let (sizing, now) = (&mut Sizing::default(), &mut Time(0));
+        probe(sizing, now, 6000, size, |_| true);
+        probe(sizing, now, 20_000, 0, |_| true);
+        for cut in [None, Some(cut)] {
+            probe(sizing, now, 200, size, |it| it <= carries);
+            assert_eq!((sizing.cut_at(), sizing.limit()), (cut, None));
+        }
+        probe(sizing, now, 200, size, |_| true);
+        assert_eq!(sizing.cut_at(), None, "it was lost by chance");
+        while sizing.limit().is_none() {
+            assert_eq!(sizing.cut_at(), None, "a busy tunnel's full queue drops probes too");
+            probe(sizing, now, 200, size, |it| it <= carries);
+        }
+    }
+}

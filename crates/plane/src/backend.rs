@@ -105,6 +105,11 @@ pub trait Control: Send + Sync {
     /// Sends a control datagram at once, ahead of any data that the host has no room for.
     fn send(&self, link: LinkId, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()>;
 
+    /// Sends control datagrams of `stride` bytes each in the way that a run of data would leave.
+    fn send_run(&self, link: LinkId, datagrams: &[u8], stride: usize, path: &Path) -> io::Result<()> {
+        datagrams.chunks(stride).try_for_each(|it| self.send(link, it, 0, path))
+    }
+
     /// Opens the socket of this number for encrypted peers, and closes any that had the number. It gives the port,
     /// which is a free one if `port` is zero.
     fn open(&self, socket: u8, port: u16) -> io::Result<u16>;

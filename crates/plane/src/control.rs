@@ -67,6 +67,14 @@ impl Tunnel {
             .unwrap_or(Ok(()))
     }
 
+    /// Sends so many copies of a control datagram as one run, in the way that data leaves.
+    pub fn send_run(&self, plane: &Plane, datagram: &[u8], count: usize) {
+        let messages = Vec::from_iter((0..count).map_while(|_| self.with_message(datagram, <[u8]>::to_vec)));
+        if let Some((path, first)) = self.far_end.zip(messages.first()) {
+            plane.send_run(self.link, &messages.concat(), first.len(), &path);
+        }
+    }
+
     /// Has `send` send a control datagram, sealed if the tunnel is. Without keys it is not called.
     pub fn with_message<T>(&self, datagram: &[u8], send: impl FnOnce(&[u8]) -> T) -> Option<T> {
         let Some(session) = &self.session else { return Some(send(datagram)) };

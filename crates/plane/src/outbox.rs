@@ -169,10 +169,11 @@ impl LinkBuffer {
 
     /// The same for one that may be a hop message, which joins only others of its way.
     fn extend_runs_of(&mut self, tunnel: &Tunnel, tos: u8, way: Option<u64>) {
-        let may_join = std::mem::replace(&mut self.way, way) == way && !tunnel.no_gso.load(Relaxed);
+        let is_same_way = std::mem::replace(&mut self.way, way) == way;
+        let may_join = || is_same_way && tunnel.takes_run();
         let (start, end) = (self.runs.last().map_or(0, |run| run.bytes.end), self.bytes.len());
         let (size, hop_limit) = (end - start, tunnel.hop_limit_for(&self.bytes[start..]));
-        match self.runs.last_mut().filter(|run| (run.tos, run.hop_limit) == (tos, hop_limit) && may_join) {
+        match self.runs.last_mut().filter(|run| (run.tos, run.hop_limit) == (tos, hop_limit) && may_join()) {
             Some(run) if can_extend(run, size) => run.bytes.end = end,
             Some(run) if tunnel.session.is_none() && can_lead(run, &mut self.bytes) => {
                 self.bytes[run.bytes.start..].rotate_right(size);

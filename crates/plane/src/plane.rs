@@ -128,6 +128,12 @@ impl Plane {
         Ok(())
     }
 
+    pub(crate) fn send_run(&self, link: LinkId, datagrams: &[u8], stride: usize, path: &Path) {
+        if self.io.send_run(link, datagrams, stride, path).is_ok() {
+            datagrams.chunks(stride).for_each(|it| self.control_sent.add(1, it.len() + path.headers()));
+        }
+    }
+
     /// Has a forwarding thread send the probe, from this address.
     pub fn probe_exit(&self, now: Time, probe: ExitProbe, source: IpAddr) {
         self.traffic.exit_probes.queue(now, probe, source);

@@ -138,9 +138,16 @@ impl Dialer {
         self.handshaker.duplicate.named(now)
     }
 
-    /// The path by which to send a scout now, if one is due and the node `can_afford` it.
-    pub fn scout(&mut self, now: Time, can_afford: impl FnOnce() -> bool) -> Option<Path> {
-        self.locator.scout(now, can_afford)
+    /// The path by which to send a scout now, if one is due and the node `can_afford` it. The link has a
+    /// `least_round_trip` while it is up.
+    pub fn scout(
+        &mut self,
+        now: Time,
+        least_round_trip: Option<Span>,
+        mut can_afford: impl FnMut() -> bool,
+    ) -> Option<Path> {
+        let from_free_address = self.locator.scout(now, &mut can_afford);
+        from_free_address.or_else(|| self.locator.race(now, least_round_trip).filter(|_| can_afford()))
     }
 
     /// Whether the next tries would use a spare port.

@@ -22,6 +22,7 @@ mod lookup;
 mod message;
 mod pairing;
 mod parallel;
+mod race;
 mod ring;
 mod sender;
 mod session;

@@ -10,6 +10,7 @@
 //!    or from a tunnel that only the peer lists, and is turned away while the path is held.
 //! 4. A path that is not held goes to whoever is next heard.
 //! 5. Calls that cross can leave each end on the path of its own. The end with the lower key then takes the other's.
+//! 6. An end that has moved on the answer to a scout stays there until the peer has had time to follow.
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
 use std::num::NonZero;
@@ -19,7 +20,10 @@ use neap_core::{Span, Time};
 use neap_packet::path::{LISTENING, Path, mapped};
 
 use super::lookup::Lookup;
-use super::parallel::{Parallel, SCOUT, Scouting, Seat, Sibling, is_same_family, unlikeness, usual_source};
+use super::parallel::{
+    Parallel, SCOUT, SCOUT_ANSWER, Scouting, Seat, Sibling, is_same_family, unlikeness, usual_source,
+};
+use super::race::Race;
 
 /// A link that is not up has five hellos a second, so a peer that is then silent for this long may have lost its keys.
 pub(super) const QUIET: Span = Span::millis(500);
@@ -100,6 +104,9 @@ pub struct Locator {
     /// It may have come to `home` by a scout, in this run or an earlier one.
     may_have_scouted: bool,
     scouting: Scouting,
+    race: Race,
+    /// The path that the answer to a scout has last moved it to, and when.
+    chosen: Option<(Path, Time)>,
     endpoint: Option<Endpoint>,
     lookup: Option<Lookup>,
     next_lookup: Time,
@@ -128,6 +135,8 @@ impl Locator {
             home: None,
             may_have_scouted: false,
             scouting: Scouting::default(),
+            race: Race::default(),
+            chosen: None,
             endpoint,
             lookup: None,
             next_lookup: Time(0),
@@ -211,6 +220,19 @@ impl Locator {
         let local = self.scouting.poll(now, self.parallel.as_ref()?, seat, can_afford)?;
         self.may_have_scouted |= Some(local) != self.home;
         Some(Path { local: Some(local), ..Path::to(seat.remote, LISTENING) })
+    }
+
+    /// A path to another of the peer's addresses, if it is time to try that. Parallel tunnels have one address each.
+    pub(super) fn race(&mut self, now: Time, least_round_trip: Option<Span>) -> Option<Path> {
+        let present = self.path().filter(|_| self.parallel.is_none() && self.configured.len() > 1)?;
+        let (local, others) = (self.bound_address(), self.configured.iter().copied());
+        let others = others.filter(|it| {
+            it.ip() != present.remote.ip() && local.is_none_or(|local| is_same_family(local, *it.ip()))
+        });
+        let path = |remote| Path { remote, local, ..present };
+        let path =
+            self.race.poll(now, least_round_trip.filter(|_| self.up), || others.map(path).collect())?;
+        Some(Path { device: self.device, ..path })
     }
 
     /// A path from the address that the kernel has come to prefer on the bound device, as temporary IPv6 addresses are
@@ -333,32 +355,32 @@ impl Locator {
         match held {
             Some(found) if found.keys.is_some_and(|known| known != keys) => Verdict::Ignore,
             // The scout went through the NAT of the present path, so it has found no other provider.
-            Some(found) if datagram == SCOUT && found.inward.remote.ip() == path.remote.ip() => {
+            Some(Found { inward, .. })
+                if datagram == SCOUT
+                    && (inward.remote.ip(), inward.local) == (path.remote.ip(), path.local) =>
+            {
                 Verdict::Ignore
             }
             _ if datagram == SCOUT => Verdict::AnswerThere,
+            _ if self.chosen.is_some_and(|(chosen, since)| {
+                Some(chosen) == self.inward() && at - since < self.insists_for.max(PROBATION)
+            }) =>
+            {
+                Verdict::Stay
+            }
+            _ if datagram == SCOUT_ANSWER => {
+                let is_raced = self.inward().is_some_and(|it| it.remote != path.remote);
+                if is_raced && !self.race.is_won_by(at, &path) {
+                    return Verdict::Ignore;
+                }
+                self.chosen = Some((path, at));
+                Verdict::Follow
+            }
             None => Verdict::Follow,
             // It was sent before the peer learned of the path that our handshake took, or of our return from a spare.
             Some(found)
                 if found.keys.is_none() && (!up || at - found.since < self.insists_for)
                     || ![LISTENING, found.inward.socket].contains(&path.socket) =>
-            {
-                Verdict::Stay
-            }
-            // The same, of our move to an address of our own.
-            Some(found)
-                if at - found.since < PROBATION
-                    && self.is_taken(path.local)
-                    && !self.is_taken(found.inward.local) =>
-            {
-                Verdict::Stay
-            }
-            // And of our move to the address that the kernel prefers.
-            Some(found)
-                if at - found.since < PROBATION
-                    && found.preference_checked.is_some()
-                    && found.previous == Some(path)
-                    && found.inward.remote == path.remote =>
             {
                 Verdict::Stay
             }

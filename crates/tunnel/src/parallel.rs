@@ -9,11 +9,12 @@ use std::net::{Ipv6Addr, SocketAddrV6};
 use std::sync::{Arc, OnceLock};
 
 use neap_core::{Span, Time};
-use neap_packet::kind::SIZE_PROBE;
+use neap_packet::kind::{SIZE_ANSWER, SIZE_PROBE};
 use neap_packet::path::{LISTENING, Path};
 
 /// A size probe of no size, whose answer tells a test of sizes nothing.
 pub const SCOUT: [u8; 4] = [SIZE_PROBE, 0, 0, 0];
+pub const SCOUT_ANSWER: [u8; 4] = [SIZE_ANSWER, 0, 0, 0];
 /// The time between scouts doubles from the first of these to the second. A scout that crosses a change of keys is
 /// ignored, so two must fit into the 10 s that a repair may take.
 const FIRST_PAUSE: Span = Span::secs(1);

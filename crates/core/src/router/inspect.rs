@@ -89,6 +89,11 @@ impl Router {
         epoch.map_or(Span::ZERO, |epoch| epoch.sender.budget.time_for(now, bytes))
     }
 
+    /// The link's round trip without queues. It is `None` outside an epoch.
+    pub fn least_round_trip(&self, link: LinkId) -> Option<Span> {
+        Some(self.links.get(link.index())?.as_ref()?.epoch.as_ref()?.delay.base())
+    }
+
     /// Describes the route to `dest` and its alternatives. It is `None` if no neighbour announces the
     /// destination.
     pub fn route_view(&self, now: Time, dest: NodeId) -> Option<RouteView> {

@@ -110,3 +110,26 @@ fn a_relay_that_is_mostly_stopped_is_named_with_its_delay_though_no_data_crosses
     assert!(world.neap(2, "status").contains("slow host"));
     world.until("the relay is quick again", || world.status(2).unwrap().host_delay_ms < 10.0);
 }
+
+#[test]
+fn datagrams_go_singly_for_as_long_as_the_wire_loses_each_batch() {
+    let world = World::pair("");
+    // A veth hands a batch over as one long packet, as a virtual card does.
+    world.firewall(2, "prerouting", "iifname to1 meta l4proto udp meta length > 1500 counter drop");
+    let _transfer = world.iperf3(1, 2, "10.9.0.2", 5201, "-t 0 -b 20M");
+    let is_carried = || {
+        let delivered = world.counters(2).delivered;
+        world.until("megabytes arrive", || world.counters(2).delivered > delivered + 3000);
+    };
+    world.until("it is found", || world.read(1, "log").contains("loses batches"));
+    let (before, began) = (world.counted(2)[0], Instant::now());
+    is_carried();
+    assert!(
+        world.counted(2)[0] - before <= 2 + began.elapsed().as_secs() / 5,
+        "only probes are sent in batches"
+    );
+
+    world.firewall(2, "prerouting", "iifname to1 meta l4proto udp meta length > 2000 counter");
+    world.until("batches are back", || world.counted(2)[0] > 10);
+    is_carried();
+}

@@ -10,10 +10,10 @@ use arc_swap::{ArcSwapOption, Guard};
 use neap_api::control::XdpStatus;
 use neap_config::Xdp;
 use neap_core::{LinkId, Span, Time};
-use neap_packet::path::{PLAIN, Path, SPARES};
+use neap_packet::path::{PLAIN, Path, Run, SPARES};
 use neap_plane::backend::ReceiveDrops;
 use neap_plane::{Control, Plane, Tunnel};
-use neap_sys::udp::{Data, QUEUES, Sample, Socket};
+use neap_sys::udp::{Data, QUEUES, Sample, Sender, Socket};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use parking_lot::Mutex;
@@ -171,6 +171,13 @@ impl Control for Sockets {
         self.fast_path.iter().for_each(|it| it.rings.load().make_way(link));
         let socket = self.get(path.socket);
         socket.as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(link.index(), datagram, tos, path)
+    }
+
+    fn send_run(&self, link: LinkId, datagrams: &[u8], stride: usize, path: &Path) -> io::Result<()> {
+        let (socket, run) =
+            (self.get(path.socket), Run { tos: 0, hop_limit: None, stride, bytes: 0..datagrams.len() });
+        let socket = socket.as_ref().ok_or(io::ErrorKind::NotConnected)?;
+        Sender::default().send(socket, link.index(), path, [&run].into_iter(), datagrams).map(drop)
     }
 
     fn open(&self, number: u8, port: u16) -> io::Result<u16> {

@@ -170,6 +170,7 @@ impl Peers {
             downs: 0,
             siblings: Arc::default(),
             sizing: Sizing::default(),
+            run_test: Default::default(),
             mark_tests: MarkTests::default(),
             next_sizing: Time(0),
             is_outdated: false,

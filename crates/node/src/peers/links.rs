@@ -7,7 +7,7 @@ use neap_core::wire::Pause;
 use neap_core::{LinkId, Span, Time};
 use neap_packet::path::Path;
 use neap_packet::{ecn, kind, sizing};
-use neap_plane::{Echo, Envelope, MarkTests};
+use neap_plane::{Echo, Envelope, MarkTests, RunTest};
 use neap_tunnel::Verdict;
 
 use super::peer::{SMALLEST_LIMIT, Way};
@@ -92,6 +92,7 @@ impl Peers {
             }
             _ if Echo::is_answer(datagram) => return peer.meter.echoes.note(datagram),
             _ if MarkTests::is_answer(datagram) => return self.take_mark_answer(cx, now, link, datagram),
+            _ if RunTest::is_answer(datagram) => return self.take_run_answer(cx, now, link, datagram),
             (Some(&kind::SIZE_ANSWER), _) => return self.take_size_answer(cx, now, link, datagram),
             _ => return cx.router.receive(now, link, arrival, datagram),
         };
@@ -128,14 +129,28 @@ impl Peers {
         }
     }
 
-    fn take_size_answer(&mut self, cx: &mut Context, now: Time, link: LinkId, answer: &[u8]) {
+    fn take_run_answer(&mut self, cx: &mut Context, now: Time, link: LinkId, answer: &[u8]) {
         let peer = self.get_mut(link);
-        let before = peer.sizing.limit();
+        if let Some(are_lost) = peer.run_test.answered(&peer.fragmenter, answer) {
+            let news = match are_lost {
+                true => {
+                    "loses batches of datagrams, so they go singly, which is slower; check the card's tx-udp-segmentation"
+                }
+                false => "carries batches of datagrams again",
+            };
+            cx.log.link(now, format_args!("{}: {news}", Plain(&peer.name)));
+        }
+    }
+
+    fn take_size_answer(&mut self, cx: &mut Context, now: Time, link: LinkId, answer: &[u8]) {
+        let peer = &mut self.peers[link.index()];
+        let (before, was_cut_at) = (peer.sizing.limit(), peer.sizing.cut_at());
         peer.sizing.answered(answer);
         peer.note_hole();
+        self.changed |= peer.sizing.cut_at() != was_cut_at;
         let name = Plain(&peer.name);
         match peer.sizing.limit() {
-            limit if limit == before => return,
+            limit if limit == before => {}
             None => cx.log.link(now, format_args!("{name}: carries large packets again")),
             Some(limit) => cx.log.link(
                 now,
@@ -144,7 +159,6 @@ impl Peers {
                 ),
             ),
         }
-        self.changed = true;
     }
 
     /// Settles how a link that has just come up cuts large datagrams, before it carries any data.
@@ -214,7 +228,7 @@ impl Peers {
                     format_args!("{name}: stays down, as it runs a version before 0.4.1; upgrade it"),
                 );
             }
-            peer.scout(now, &mut cx.out, &mut self.scouts, ask_every);
+            peer.scout(now, cx, &mut self.scouts, ask_every);
             peer.fragmenter.count_lost(now, &cx.plane);
             if up {
                 let largest = peer.fragmenter.largest.swap(0, Relaxed);
@@ -259,9 +273,20 @@ impl Peers {
         links.sort_by_key(|&link| self.get(link).sizing.due());
         for link in links {
             let peer = &mut self.peers[link.index()];
-            let overhead = peer.overhead();
+            let (overhead, was_cut_at) = (peer.overhead(), peer.sizing.cut_at());
             let Some(probes) = self.size_probes.poll(now, &mut peer.sizing, overhead) else { return };
-            let bytes = probes.iter().map(Vec::len).sum();
+            self.changed |= peer.sizing.cut_at() != was_cut_at;
+            let mut bytes = probes.iter().map(Vec::len).sum();
+            if peer.run_test.is_due(now, &peer.fragmenter, &peer.meter)
+                && self.size_probes.pay(now, RunTest::BYTES)
+            {
+                bytes += RunTest::BYTES;
+                for (probe, count) in peer.run_test.begin(now, &peer.fragmenter) {
+                    peer.open_tunnel(true)
+                        .into_iter()
+                        .for_each(|it| cx.out.transmit(Via::Run(it, count), &probe[..]));
+                }
+            }
             peer.next_sizing = now + cx.router.control_time(now, link, bytes);
             peer.send_whole(&mut cx.out, true, probes);
         }

@@ -11,11 +11,11 @@ use neap_host::Interface;
 use neap_packet::RateLimit;
 use neap_packet::path::{PLAIN, Path};
 use neap_packet::sizing::{self, Sizing};
-use neap_plane::{DscpAllowance, Fragmenter, LinkMeter, MarkTests, OUTER_HEADERS, Plane, Tunnel};
+use neap_plane::{DscpAllowance, Fragmenter, LinkMeter, MarkTests, OUTER_HEADERS, Plane, RunTest, Tunnel};
 use neap_tunnel::{self as secure, Dialer, SCOUT};
 use parking_lot::Mutex;
 
-use crate::context::Outputs;
+use crate::context::{Context, Outputs};
 use crate::transmit::Via;
 
 /// Every interface is in this group already, so there is nothing to join.
@@ -50,6 +50,7 @@ pub struct Peer {
     pub siblings: Arc<[LinkId]>,
     pub sizing: Sizing,
     pub mark_tests: MarkTests,
+    pub run_test: RunTest,
     /// When its last probes will have passed. More before then would flood a slow tunnel, and make it look narrow.
     pub next_sizing: Time,
     /// As [`Router::is_outdated`](neap_core::Router::is_outdated) when that was last asked.
@@ -182,10 +183,13 @@ impl Peer {
     }
 
     /// Has the peer answer by another path, if an encrypted tunnel wants to try one.
-    pub fn scout(&mut self, now: Time, out: &mut Outputs, budget: &mut RateLimit, ask_every: Span) {
+    pub fn scout(&mut self, now: Time, cx: &mut Context, budget: &mut RateLimit, ask_every: Span) {
+        let (least_round_trip, out) = (cx.router.least_round_trip(self.link), &mut cx.out);
         let Some(dialer) = self.dialer_mut() else { return };
         let preferred = dialer.locator.scout_preferred_source(now, ask_every);
-        let Some(path) = dialer.scout(now, || budget.allow(now)).or(preferred) else { return };
+        let Some(path) = dialer.scout(now, least_round_trip, || budget.allow(now)).or(preferred) else {
+            return;
+        };
         if let Some(tunnel) = self.open_tunnel(true) {
             out.transmit(Via::OtherPath(tunnel, path), SCOUT);
             self.send_whole(out, true, [SCOUT.into()]);

@@ -1,7 +1,7 @@
 //! Hosts with several addresses, ports and tunnels, which exchange hellos and data in virtual time.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv6Addr, SocketAddrV6};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV6};
 
 use neap_config::keys::{PrivateKey, PublicKey};
 use neap_config::{Bind, Endpoint};
@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{clock, steps};
-use crate::SCOUT;
+use crate::parallel::{SCOUT, SCOUT_ANSWER};
 use crate::{
     Dialer, Handshake, HandshakeGuard, Locator, Parallel, Siblings, Verdict, Vetted, callee, frame, link_of,
 };
@@ -24,13 +24,16 @@ const DATA: u8 = 0x80;
 /// A NAT adds this to a port.
 const TRANSLATED: u8 = 100;
 
-/// Those from 200 on are private.
+/// Those from 150 to 199 are of IPv4, and those from 200 on are private.
 pub fn ip(address: u8) -> Ipv6Addr {
+    if (150..200).contains(&address) {
+        return Ipv4Addr::new(192, 0, 2, address).to_ipv6_mapped();
+    }
     Ipv6Addr::new(if address < 200 { 0x2001 } else { 0xfd00 }, 0xdb8, 0, 0, 0, 0, 0, address.into())
 }
 
 /// A socket's port is its number.
-fn at(address: Ipv6Addr, socket: u8) -> SocketAddrV6 {
+pub fn at(address: Ipv6Addr, socket: u8) -> SocketAddrV6 {
     SocketAddrV6::new(address, socket.into(), 0, 0)
 }
 
@@ -207,7 +210,10 @@ impl Hosts {
                 tunnel.next_hello = now + if self.rests { Span::millis(1500) } else { TICK };
                 seal(dialer, &[HELLO, index as u8, link as u8, hears.into(), from[0], from[1]], &mut sent);
             }
-            if let Some(path) = dialer.scout(now, || true) {
+            let ends = dialer.locator.inward().map(|it| [it.local, Some(*it.remote.ip())]);
+            let delays =
+                ends.into_iter().flatten().map(|end| self.one_way * (1 + u64::from(end == self.slow)));
+            if let Some(path) = dialer.scout(now, delays.reduce(|a, b| a + b), || true) {
                 seal_for(Some(path), dialer, &SCOUT, &mut sent);
                 seal(dialer, &SCOUT, &mut sent);
             }
@@ -263,7 +269,7 @@ impl Hosts {
                 Verdict::Stay => {}
                 Verdict::Follow => tunnel.dialer.locator.follow(now, &path, Some(keys)),
                 Verdict::AnswerThere => {
-                    seal_for(Some(path), &tunnel.dialer, &[SIZE_ANSWER], &mut sent);
+                    seal_for(Some(path), &tunnel.dialer, &SCOUT_ANSWER, &mut sent);
                     return self.send(index, sent);
                 }
                 Verdict::Ignore => return,
@@ -272,7 +278,7 @@ impl Hosts {
                 let answer = tunnel.dialer.agree_on_data_keys(now, guard, keys, datagram);
                 answer.into_iter().for_each(|answer| seal(&tunnel.dialer, &answer, &mut sent));
             } else if datagram[0] == SIZE_PROBE {
-                seal(&tunnel.dialer, &[SIZE_ANSWER], &mut sent);
+                seal(&tunnel.dialer, &SCOUT_ANSWER, &mut sent);
             } else if datagram[0] != SIZE_ANSWER {
                 let is_heard = datagram[3..] == [1, index as u8, link as u8];
                 tunnel.heard = (now, [datagram[1], datagram[2]], is_heard);
@@ -284,7 +290,10 @@ impl Hosts {
     fn send(&mut self, index: usize, sent: Sent) {
         let host = &mut self.hosts[index];
         for (message, path) in sent.into_iter().filter(|_| !host.is_cut) {
-            let from = at(path.local.unwrap_or(host.addresses[0]), path.socket);
+            let is_v4 = |it: &Ipv6Addr| it.to_canonical().is_ipv4();
+            let usual =
+                host.addresses.iter().find(|it| is_v4(it) == path.is_v4()).unwrap_or(&host.addresses[0]);
+            let from = at(path.local.unwrap_or(*usual), path.socket);
             if !host.addresses.contains(from.ip()) {
                 continue;
             }

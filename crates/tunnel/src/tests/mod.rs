@@ -6,6 +6,7 @@ mod hosts;
 mod other_addresses;
 mod pair;
 mod providers;
+mod racing;
 mod steps;
 
 use neap_config::keys::PrivateKey;

@@ -27,7 +27,7 @@ impl Hosts {
         tunnels.map(|it| it.dialer.locator.path().filter(|_| it.up)?.local).collect()
     }
 
-    fn downs(&self) -> usize {
+    pub fn downs(&self) -> usize {
         self.hosts.iter().flat_map(|host| &host.tunnels).map(|it| it.downs).sum()
     }
 }
