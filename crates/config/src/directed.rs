@@ -9,12 +9,18 @@ use crate::peer::{PeerConfig, PeerKind};
 use crate::policy::Policy;
 
 impl Config {
-    /// Gives a file that has no id the one under which the policy lists its name, with its addresses and its role. These
-    /// cannot change under a running daemon, so this is done when the file is read, and not for each new policy.
+    /// Gives a file that has no id the one under which the policy lists its key, or else its name, with its addresses and
+    /// its role. These cannot change under a running daemon, so this is done when the file is read, and not for each new policy.
     pub(crate) fn completed_by(&self, policy: &Policy) -> Option<Self> {
-        let name = self.name.to_lowercase();
-        let (&id, member) = policy.nodes.iter().find(|(_, it)| it.name.to_lowercase() == name)?;
-        let place = policy.directory.as_ref()?.places.get(&id)?;
+        let (name, directory) = (self.name.to_lowercase(), policy.directory.as_ref()?);
+        let by_name = || policy.nodes.iter().find(|(_, it)| it.name.to_lowercase() == name).map(|it| *it.0);
+        let id = self
+            .encryption
+            .key
+            .as_ref()
+            .and_then(|it| directory.node_with_key(&it.public))
+            .or_else(by_name)?;
+        let (member, place) = (policy.nodes.get(&id)?, directory.places.get(&id)?);
         let networks = policy.origins.by_id.iter().map(|&it| Network::new(it, policy.nodes.keys().copied()));
         let networks = Vec::from_iter(networks);
         let given = networks.iter().filter_map(|it| it.host(id).ok()).chain(member.addresses.iter().copied());

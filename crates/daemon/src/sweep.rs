@@ -17,7 +17,7 @@ pub fn run(plane: &Plane) -> ! {
     }
 }
 
-/// Takes up the host's sockets on the anycast addresses that this node serves, and did not `before`. Gives all that it serves.
+/// Takes up the host's connections to the anycast addresses that this node serves, and did not `before`. Gives all that it serves.
 fn adopt_connections(plane: &Plane, before: &BTreeSet<IpAddr>) -> BTreeSet<IpAddr> {
     let (now, (_, snapshot)) = (neap_sys::now(), plane.load());
     let own = snapshot.prefixes.anycast_keepers(now).filter(|(_, node)| *node == snapshot.table.me());
@@ -28,6 +28,10 @@ fn adopt_connections(plane: &Plane, before: &BTreeSet<IpAddr>) -> BTreeSet<IpAdd
                 plane.traffic.adopt_connection(now, &snapshot.prefixes, ends);
             }
         });
+        // A host without connection tracking redirects nothing.
+        for redirect in neap_host::redirects(&Vec::from_iter(served.iter().copied())).unwrap_or_default() {
+            plane.traffic.adopt_connection(now, &snapshot.prefixes, redirect.as_called);
+        }
         if let Err(error) = listed {
             tracing::warn!("cannot list the host's connections to its anycast addresses: {error}");
         }

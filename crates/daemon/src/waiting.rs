@@ -1,4 +1,4 @@
-//! The wait of a node whose file has no id, until it has a directory that lists its name.
+//! The wait of a node whose file has no id, until it has a directory that lists it.
 //!
 //! All that a daemon does rests on its id, so none runs until then. This only visits the seeds, and watches `state_dir`.
 
@@ -59,7 +59,9 @@ pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
                 Err(why) => tracing::warn!("refusing a policy: {why}"),
             }
             if let Some(policy) = settings.in_force.policy.as_ref().filter(|_| settings.in_force.lacks_id()) {
-                tracing::warn!("{policy:?} has no node called {name}; use the `name` that the inventory has");
+                tracing::warn!(
+                    "{policy:?} has no node with this key or the name {name}; add it to the inventory"
+                );
             }
         } else if std::mem::replace(&mut last_provided, provided()) != last_provided {
             settings = policy_file::settings(file.clone());

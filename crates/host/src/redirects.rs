@@ -1,20 +1,29 @@
 //! Asks connection tracking where the host's firewall has sent connections. Their sockets show only the new address.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-use netlink_packet_netfilter::conntrack::{ConntrackAttribute, ConntrackMessage, IPTuple, ProtoTuple, Tuple};
+use netlink_packet_netfilter::conntrack::{
+    ConntrackAttribute, ConntrackMessage, IPTuple, ProtoInfo, ProtoInfoTCP, ProtoTuple, Tuple,
+};
 use netlink_packet_netfilter::{
     NetfilterHeader, NetfilterMessage, NetfilterMessageInner, NetfilterProtoFamily,
 };
 
 use crate::dump::dump;
 
-/// For each connection that was meant for one of these sorted `addresses` and has got another, its new destination
-/// and its source. Fails on a kernel without connection tracking.
-pub fn redirects(addresses: &[IpAddr]) -> io::Result<BTreeSet<[SocketAddr; 2]>> {
-    let mut found = BTreeSet::new();
+/// Tracking's numbers for the states of TCP in which data may still pass: from SYN_RECV to LAST_ACK.
+const OPEN: std::ops::RangeInclusive<u8> = 2..=6;
+
+/// An open TCP connection that the host has translated. Each pair is its near end and its far end.
+pub struct Redirect {
+    pub as_called: [SocketAddr; 2],
+    pub as_translated: [SocketAddr; 2],
+}
+
+/// Those that were meant for one of these sorted `addresses`. Fails on a kernel without connection tracking.
+pub fn redirects(addresses: &[IpAddr]) -> io::Result<Vec<Redirect>> {
+    let mut found = Vec::new();
     if addresses.is_empty() {
         return Ok(found);
     }
@@ -26,14 +35,21 @@ pub fn redirects(addresses: &[IpAddr]) -> io::Result<BTreeSet<[SocketAddr; 2]>> 
         };
         if let [ConntrackAttribute::CtaTupleOrig(call), ConntrackAttribute::CtaTupleReply(reply), ..] =
             &attributes[..]
-            && let Some(([_, meant], reply)) = ends(call).zip(ends(reply))
+            && let Some(([caller, meant], reply)) = ends(call).zip(ends(reply))
             && meant != reply[0]
             && addresses.binary_search(&meant.ip()).is_ok()
+            && attributes.iter().any(is_open)
         {
-            found.insert(reply);
+            found.push(Redirect { as_called: [meant, caller], as_translated: reply });
         }
     })?;
     Ok(found)
+}
+
+fn is_open(attribute: &ConntrackAttribute) -> bool {
+    let ConntrackAttribute::CtaProtoInfo(info) = attribute else { return false };
+    let [ProtoInfo::TCP(tcp)] = &info[..] else { return false };
+    matches!(tcp[..], [ProtoInfoTCP::State(state), ..] if OPEN.contains(&state))
 }
 
 /// The source and the destination of one direction.

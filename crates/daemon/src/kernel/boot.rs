@@ -55,7 +55,8 @@ pub fn refit_guards(file: &Path) -> anyhow::Result<()> {
 
 /// A configuration with an error fails the command, but only after the last one that was in force has set the guards.
 fn put_back(file: &Path, occasion: Occasion) -> anyhow::Result<()> {
-    match Config::load_without_key(file) {
+    // The key may be out of reach at a boot. It is needed only to find a renamed node whose file has no id.
+    match Config::load(file).or_else(|_| Config::load_without_key(file)) {
         Ok(config) => set_guards(Config::clone(&policy_file::settings(config).in_force), occasion),
         Err(error) => {
             if let Some(config) = last_in_force(file) {

@@ -148,10 +148,12 @@ impl Daemon {
                 Answer::Connections(connections) => {
                     // A host without connection tracking redirects nothing.
                     let redirected = neap_host::redirects(&connections.addresses).unwrap_or_default();
-                    connections.count_sockets(&redirected).map_or_else(
-                        |error| Answer::refused(format_args!("cannot read the host's sockets: {error}")),
-                        Answer::Connections,
-                    )
+                    connections
+                        .count_sockets(&redirected.into_iter().map(|it| it.as_translated).collect())
+                        .map_or_else(
+                            |error| Answer::refused(format_args!("cannot read the host's sockets: {error}")),
+                            Answer::Connections,
+                        )
                 }
                 answer => answer,
             },

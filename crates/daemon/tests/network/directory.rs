@@ -59,6 +59,13 @@ fn a_file_with_only_a_name_keys_and_a_seed_joins_and_comes_back_with_any_disk() 
     let hosts = world.neap(3, "hosts --tag eu --domain example.net");
     assert_eq!(hosts, "10.9.0.2\tnode2.example.net node2\nfd00:9::2\tnode2.example.net node2\n");
 
+    // Its file keeps the old name.
+    inventory = inventory
+        .replace("name = 'node3'", "name = 'renamed'\nid = 3")
+        .replace("b = 'node3'", "b = 'renamed'");
+    roll_out(&world, &inventory);
+    world.neap(1, &format!("apply {policy:?}"));
+
     for (node, is_blank) in [(3, false), (3, true), (2, true), (1, true)] {
         world.crash(node);
         let misses_it = |other| other == node || world.status(other).is_some_and(|it| it.reachable < 2);
@@ -75,9 +82,11 @@ fn a_file_with_only_a_name_keys_and_a_seed_joins_and_comes_back_with_any_disk() 
 }
 
 /// Host 2 is also the underlay's router. Node 1's only tunnel moves from there to node 3 while it is away.
-#[test]
-fn a_seed_inside_an_announced_network_stays_callable() {
+fn calls_a_seed_inside_an_announced_network(seed: &str) {
     let mut world = World::new(3, &[]);
+    let hosts = world.path(1, "hosts");
+    fs::write(&hosts, "192.168.23.3 three.invalid\n").unwrap();
+    fs::write(world.path(1, "prelude"), format!("mount --bind {hosts:?} /etc/hosts")).unwrap();
     world.wire(1, 2);
     world.wire(2, 3);
     world.run(1, "ip route add default via 192.168.12.2");
@@ -94,14 +103,12 @@ fn a_seed_inside_an_announced_network_stays_callable() {
             world.key(node)
         )
     };
-    let nodes = [
-        entry(1, ""),
-        entry(2, "endpoint = '192.168.12.2'"),
-        entry(3, "endpoint = '192.168.23.3'\nconfig.announce = ['192.168.23.0/24']"),
-    ];
+    let third = format!("endpoint = '{seed}'\nconfig.announce = ['192.168.23.0/24']");
+    let nodes = [entry(1, ""), entry(2, "endpoint = '192.168.12.2'"), entry(3, &third)];
     let roll_out = |world: &World, far: usize| {
-        let tunnels =
-            format!("tunnel = [{{ a = 'node1', b = 'node{far}' }}, {{ a = 'node2', b = 'node3' }}]");
+        let tunnels = format!(
+            "tunnel = [{{ a = 'node1', b = 'node{far}' }}, {{ a = 'node2', b = 'node3', b_endpoint = '192.168.23.3' }}]"
+        );
         let top = format!("networks = ['10.9.0.0/24']\npolicy.key = {key:?}\n{tunnels}\n");
         fs::write(&file, top + &nodes.concat()).unwrap();
         world.neap(1, &format!("fleet {file:?} --out {out:?}"));
@@ -119,4 +126,14 @@ fn a_seed_inside_an_announced_network_stays_callable() {
     world.try_neap(3, &format!("apply --force --wait 0 {policy:?}")).unwrap_err();
     world.start(1);
     world.until("it is back", || world.status(1).is_some_and(|it| it.reachable == 1));
+}
+
+#[test]
+fn a_seed_inside_an_announced_network_stays_callable() {
+    calls_a_seed_inside_an_announced_network("192.168.23.3");
+}
+
+#[test]
+fn so_does_one_that_has_a_host_name() {
+    calls_a_seed_inside_an_announced_network("three.invalid");
 }

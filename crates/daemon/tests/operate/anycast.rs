@@ -167,6 +167,37 @@ fn a_drain_can_wait_for_idle_connections_and_for_datagrams() {
     assert!(drain(30).unwrap().contains("have ended"));
 }
 
+/// Neither daemon has a note of the connection, as after an upgrade from a release that kept none on the server.
+#[test]
+fn a_node_takes_up_an_idle_connection_behind_dnat_and_claims_it_when_asked() {
+    let _together = crate::together();
+    let (mut world, _servers) = world();
+    add_third(&world);
+    let container = crate::seal::guest(&world, 2);
+    let listener = container.within(|| Ok(TcpListener::bind("0.0.0.0:81")?)).unwrap();
+    world.run(2, "sysctl -qw net.ipv4.ip_forward=1");
+    world.run(2, "nft 'table ip n { chain p { type nat hook prerouting priority -100; tcp dport 82 dnat to 10.61.0.9:81; }; }'");
+    prefer(&world, 2);
+    drop(connect(&world, 2));
+    let mut client = world.within(1, || TcpStream::connect((ADDRESSES[0], 82)).unwrap());
+    let mut server = listener.accept().unwrap().0;
+    server.set_read_timeout(Some(PATIENCE)).unwrap();
+    prefer(&world, 3);
+    [1, 2].into_iter().for_each(|node| world.crash(node));
+    for node in [2, 1] {
+        world.until("its keeper has gone", || !world.run(node, "ss -Hxl").contains("@neap/keeper"));
+        fs::remove_dir_all(world.path(node, "state")).unwrap();
+        world.start(node);
+    }
+    world.converge();
+    prefer(&world, 3);
+    drop(connect(&world, 3));
+    // Connections are taken up at a sweep.
+    std::thread::sleep(Duration::from_micros(neap_packet::Traffic::SWEEP_EVERY.0 * 3));
+    client.write_all(b"?").unwrap();
+    server.read_exact(&mut [0]).unwrap();
+}
+
 #[test]
 fn it_also_waits_for_redirected_and_half_closed_connections_and_for_a_servers_stream() {
     let _together = crate::together();

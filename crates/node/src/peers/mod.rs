@@ -73,6 +73,8 @@ pub struct Peers {
     handshakes: FairQueue<Party, Pending>,
     /// The latest caller with a key that no peer has.
     stranger: Option<(PublicKey, Path)>,
+    /// Where the seeds that have names were last found.
+    pub seed_addresses: Vec<IpAddr>,
     addresses: Addresses,
     /// Those addresses, as of the last [`Self::take_endpoints`].
     endpoints: BTreeSet<IpAddr>,
@@ -103,6 +105,7 @@ impl Peers {
             handshake_guard: None,
             handshakes: FairQueue::default(),
             stranger: None,
+            seed_addresses: Vec::new(),
             addresses: Addresses::default(),
             endpoints: BTreeSet::new(),
             by_key: BTreeMap::new(),

@@ -516,6 +516,7 @@ impl Policies {
             cx.out.transmit(Via::Bare(LinkId(0), path), message);
         }
         self.next_visit = self.visits.deadline();
+        peers.seed_addresses = self.visits.seed_addresses();
     }
 
     /// The neighbours that are not asked for the policy would otherwise take this node for one that refuses it.

@@ -30,6 +30,8 @@ pub struct Rounds {
     reached: Option<usize>,
     lookups: BTreeMap<PublicKey, Lookup>,
     next_look: Time,
+    /// Where the seeds that have names were last found.
+    pub seeds: BTreeMap<PublicKey, Vec<SocketAddrV6>>,
 }
 
 impl Rounds {
@@ -55,13 +57,16 @@ impl Rounds {
         self.lookups.retain(|&key, lookup| {
             let Some(answer) = lookup.take_answer() else { return true };
             // A name's IPv4 and IPv6 addresses are tried together, as either may not work from here.
-            let (v4, v6): (Vec<_>, _) =
-                answer.into_iter().flatten().partition(|it| it.ip().to_ipv4_mapped().is_some());
+            let all = answer.unwrap_or_default();
+            let (v4, v6): (Vec<SocketAddrV6>, _) =
+                all.iter().partition(|it| it.ip().to_ipv4_mapped().is_some());
+            self.seeds.insert(key, all);
             calls.extend(
                 [v4, v6].iter().filter_map(|all| Some((key, *all.get(self.count.checked_rem(all.len())?)?))),
             );
             false
         });
+        self.seeds.retain(|key, _| config.seeds.iter().flatten().any(|it| it.key == *key));
         calls
     }
 

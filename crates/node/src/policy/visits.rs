@@ -5,6 +5,7 @@
 //! The router knows nothing of a visit, so none brings a route, or lets a node in.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use neap_config::Config;
 use neap_config::keys::PublicKey;
@@ -118,6 +119,11 @@ impl Visits {
             _ => {}
         }
         self.newest_told = self.newest_told.max(open.offer.map(|it| it.version));
+    }
+
+    /// Where the seeds that have names were last found.
+    pub fn seed_addresses(&self) -> Vec<IpAddr> {
+        self.rounds.seeds.values().flatten().map(|it| it.ip().to_canonical()).collect()
     }
 
     /// The highest version that another node has said, at a visit, that it holds.

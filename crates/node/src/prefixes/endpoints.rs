@@ -190,6 +190,7 @@ impl Endpoints {
         guarded.extend(&cx.config.seed_ranges);
         // It must stay callable even inside a network that the overlay has, which it may well announce itself.
         let seeds = cx.config.seeds.iter().flatten().filter_map(|it| Some(it.endpoint.literal()?.ip()));
+        let seeds = seeds.chain(peers.seed_addresses.iter().copied());
         guarded.extend(seeds.filter(|&ip| networks_around(ip, directory).next().is_some()).map(IpNet::from));
         self.open_to_callers = IpNet::aggregate(&guarded);
     }
