@@ -46,9 +46,10 @@ fn a_wide_typo_is_logged_and_its_guard_is_cleared_by_protect_or_forget() {
     assert!(world.neap(1, "metrics").contains("neap_contested_prefixes{kind=\"overlap\"} 1\n"));
     assert!(world.try_neap(1, "forget node3").unwrap_err().contains("is reachable"));
     world.until("it is saved", || world.read(1, "state/state.json").contains("172.16.0.0/12"));
+    world.until("the relay routes it", || world.run(2, "ip route").contains("10.0.0.0/8"));
     world.crash(3);
 
-    world.until("it is unreachable", || world.status(2).unwrap().reachable == 1);
+    world.until_logged(2, "node3 (id 3) is unreachable");
     world.neap(2, "forget 3");
     world.until("its routes are gone", || !world.run(2, "ip route").contains("10.0.0.0/8"));
     assert!(!world.neap(2, "routes").contains("node3"));

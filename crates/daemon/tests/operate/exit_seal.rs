@@ -340,3 +340,29 @@ fn a_connection_that_the_exit_has_carried_never_goes_on_in_the_clear() {
     world.run(1, "ping -c1 -w9 30.0.1.2 && ping -c1 -w9 2b00:1::2");
     assert_eq!(world.counted(2), [0]);
 }
+
+#[test]
+fn a_lan_and_a_container_on_macvlans_of_the_uplink_are_reached_and_open_no_way_past_the_exit() {
+    let _together = together();
+    let (mut world, container) = (client(""), neap_sandbox::Namespace::new().unwrap());
+    world.run(2, "ip address add 10.5.0.2/24 dev to1");
+    world.run(
+        1,
+        "ip link add shim link to2 up type macvlan mode bridge && ip address add 10.5.0.1/24 dev shim",
+    );
+    world.run(1, &format!("ip link add eth0 link to2 netns {} type macvlan mode bridge", container.path()));
+    sh(
+        &container,
+        "ip link set eth0 up; ip address add 10.5.0.7/24 dev eth0; ip route add default via 10.5.0.2",
+    );
+    world.neap(1, "reload");
+    let check = |world: &World| {
+        world.run(1, "ping -c1 -w9 10.5.0.2 && ping -c1 -w9 10.5.0.7");
+        sh(&container, "ping -c1 -w9 20.0.0.2");
+        assert_ne!(world.connects(Type::DGRAM, Some(("10.5.0.1", 0)), SERVERS[0]), "default");
+    };
+    check(&world);
+    world.crash(1);
+    world.run(1, &format!("{FLUSH_RULES}; {FLUSH_ROUTES}; nft flush ruleset"));
+    check(&world);
+}

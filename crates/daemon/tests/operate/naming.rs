@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use socket2::{Socket, Type};
 
-use crate::exit_seal::{SOURCE_RULES, client};
+use crate::exit_seal::{FLUSH_ROUTES, FLUSH_RULES, SOURCE_RULES, client};
 use crate::exit_table::ANY;
 use crate::exits::SERVERS;
 use crate::{World, together};
@@ -81,6 +81,10 @@ fn naming_the_uplink_leads_no_call_past_the_exit() {
         assert_eq!(leaks(&world, &["0", "5000"]), 0, "with no daemon: {rules}");
         world.run(1, "nft flush ruleset");
         assert_eq!(leaks(&world, &["0", "5000"]), 0, "after a flush: {rules}");
+        world.run(1, &format!("{FLUSH_RULES}; {FLUSH_ROUTES}; nft flush ruleset"));
+        assert_eq!(leaks(&world, &["0", "5000"]), 0, "with no route or rule either: {rules}");
+        world.unseal(1);
+        assert!(leaks(&world, &["0"]) > 0, "the calls are not seen");
     }
 }
 

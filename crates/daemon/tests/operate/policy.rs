@@ -221,6 +221,30 @@ fn nor_does_one_if_the_nodes_own_was_gone_before_the_drop() {
     assert_eq!(version_after_a_drop(true), 0);
 }
 
+#[test]
+fn a_new_policy_announces_no_suspended_exit_again() {
+    let _turn = together();
+    let mut world = World::new(2, &[(1, 2)]);
+    world.plug(1, 2);
+    world.add_uplink(2);
+    let exit = "config.announce = ['0.0.0.0/0']";
+    deploy(&world, true, exit);
+    world.configure(1, "accept = ['0.0.0.0/0', 'fd00:9::/64']");
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.converge();
+    world.until("it is used", || world.way(1, "20.0.0.1") == "overlay");
+    world.run(2, "ip route delete default");
+    world.until("it withdraws", || world.way(1, "20.0.0.1") == "refused");
+    let _changes = world.spawn(1, &format!("exec ip -4 monitor route >{:?}", world.path(1, "monitored")));
+    deploy(&world, true, &format!("{exit}\nconfig.announce_via_default = ['10.50.0.0/24']"));
+    world.neap(1, &format!("apply {:?}", world.path(0, "out/fleet.policy")));
+    world.until("the new network is served", || world.neap(1, "routes").contains("10.50.0.0/24"));
+    world.neap(1, "reload");
+    assert_eq!(world.status(2).unwrap().suspended, ["0.0.0.0/0".parse().unwrap()]);
+    assert_eq!(world.way(1, "20.0.0.1"), "refused");
+    assert!(!world.read(1, "monitored").contains("default dev neap0"), "it was back for a moment");
+}
+
 /// Two neighbours with a policy, whose tunnel is VXLAN between 172.16.1.1 and 172.16.2.1 by their default routes.
 /// A second policy has been written, which gives node 2 a network around both.
 fn about_to_announce_the_underlay() -> (World, String) {
@@ -328,9 +352,14 @@ fn a_peer_that_calls_from_inside_a_listed_network_joins() {
         fs::create_dir_all(world.path(1, "state")).unwrap();
         fs::copy(out.join("fleet.policy"), world.path(1, "state/fleet.policy")).unwrap();
         world.start(1);
-        world.until("the network is guarded", || {
-            world.status(1).is_some() && world.way(1, branch) != "default"
+        world.until("it runs", || world.status(1).is_some());
+        // A range leads into the device, and the daemon refuses what no node serves.
+        world.firewall(3, "prerouting", "icmp type echo-request counter; icmpv6 type echo-request counter");
+        let ping = || world.attempt(1, &format!("ping -c1 -W1 {branch}")).unwrap_err().to_lowercase();
+        world.until("the network is refused", || {
+            ping().contains("unreachable") || ping().contains("no route")
         });
+        assert_eq!(world.counted(3), [0, 0]);
         world.start(2);
         world.until("the branch has joined", || world.status(1).unwrap().reachable == 1);
         world.converge();

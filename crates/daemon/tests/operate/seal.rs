@@ -237,11 +237,20 @@ fn no_packet_slips_through_while_the_firewall_is_being_flushed() {
 #[test]
 fn the_seal_holds_whatever_the_date() {
     let _together = together();
-    let seal = gateways(2, "").run(1, "nft list ruleset");
-    assert!(
-        seal.contains("chain seal ") && !["time ", "day ", "hour "].iter().any(|it| seal.contains(it)),
-        "{seal}"
-    );
+    let mut world = gateways(2, "");
+    let wire = Wire::tap(&world, 1);
+    world.stop(1);
+    world.run(1, PAST_THE_GUARDS);
+    // A namespace has no date of its own, so the guard is given one. To the kernel, the clock has then been set.
+    for date in ["-4000d", "+4000d"] {
+        world.forget_as_at_a_boot(1);
+        assert_eq!(wire.carries(&world, 1, &NODE_2), [true; 2]);
+        let faked = format!(
+            "FAKETIME={date} FAKETIME_DONT_FAKE_MONOTONIC=1 LD_PRELOAD='/usr/$LIB/faketime/libfaketimeMT.so.1'"
+        );
+        assert_eq!(world.run(1, &format!("{faked} {NEAP} guard --config {:?}", world.path(1, "toml"))), "");
+        assert_eq!(wire.carries(&world, 1, &NODE_2), [false; 2], "{date}");
+    }
 }
 
 #[test]

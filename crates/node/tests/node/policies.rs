@@ -316,7 +316,10 @@ fn a_revoked_id_stays_guarded_even_where_nodes_without_a_policy_still_reach_it()
     fleet.network.run_for(Span::secs(3));
     assert_eq!(fleet.network.peer(1, "to3").state, PeerState::Revoked);
     assert_eq!(fleet.arrived(&streams), 0);
-    assert!(fleet.network[1].guards("10.1.0.0/24"));
+    // Node 2 can forget the network only because it has heard of the withdrawal.
+    fleet.network.ask(2, Request::Forget { node: "10.1.0.0/24".into() });
+    fleet.network.run_for(Span::secs(3));
+    assert!(fleet.network[1].guards("10.1.0.0/24") && !fleet.network[2].guards("10.1.0.0/24"));
 }
 
 #[test]

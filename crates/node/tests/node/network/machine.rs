@@ -274,12 +274,9 @@ impl Machine {
         self.kept_until = Time(0);
     }
 
-    /// Whether the prefix is kept off the default route.
+    /// Whether the prefix has a route or a guard of its own.
     pub fn guards(&self, prefix: &str) -> bool {
-        let prefix: IpNet = prefix.parse().unwrap();
-        let is_own = self.file().addresses.contains(&prefix);
-        let is_declared = || self.settings().in_force.sealed_ranges().iter().any(|it| it.contains(&prefix));
-        self.routes.contains_key(&prefix) || self.is_running() && !is_own && is_declared()
+        self.routes.contains_key(&prefix.parse().unwrap())
     }
 
     pub fn start(&mut self, now: Now, seed: u64) {
