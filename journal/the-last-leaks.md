@@ -32,3 +32,7 @@ The holder knows that a daemon or `neap guard` runs because each keeps its call 
 ## A dead branch's lap
 
 [Bug 20](bug-20-dead-branch-circles-at-hub.md) shows that the hub cannot tell a router that has the branch from one that sends it back. Refusing the branch would end the lap, and would leave a reachable network dark behind a dead standby, against Repair. It is in the threat model now.
+
+## Listening sockets
+
+Without nftables, an exit's client with a `table` of its own had a rule for each listening port, which it learned every 5 s from `tcp_diag`. One rule for each range of ports that no call gets unasked now does that, as it already did for callers inside a range. A new server answers at once, and there is no limit of 256. The seal still refuses a call from such a port.

@@ -17,7 +17,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteFlags, RouteMessage, Rout
 
 use super::mirror::{Mirror, Route};
 use super::netlink::Netlink;
-use super::route_message::{FAMILIES, PROTOCOL, metric, ours, place, route_to};
+use super::route_message::{Listing, PROTOCOL, metric, place, route_to};
 use crate::prefix::{outwards, within};
 
 /// The metrics of the ways to one network, of which a tunnel with `bind` may need any. No other route of ours has them, so
@@ -92,19 +92,12 @@ impl Bypass {
         let (wanted, copies): (BTreeSet<_>, Vec<_>) =
             self.networks.iter().chain(parts).copied().flat_map(ways).unzip();
         let mut changes = Vec::from_iter(copies.into_iter().map(Message::NewRoute));
-        for family in FAMILIES {
-            let mut request = ours(family);
-            request.attributes.push(RouteAttribute::Table(self.table));
-            netlink.dump(Message::GetRoute(request), |message| {
-                if let Message::NewRoute(route) = message
-                    && let Some(metric) = metric(&route)
-                    && let Some((_, prefix)) =
-                        place(&route).filter(|it| it.0 == self.table && !wanted.contains(&(it.1, metric)))
-                {
-                    changes.push(Message::DelRoute(route_to(self.table, prefix, RouteType::Unicast, metric)));
-                }
-            })?;
-        }
+        Listing { table: Some(table), ..Listing::OURS }.read(netlink, |route| {
+            let found = place(&route).filter(|it| it.0 == table).map(|it| it.1).zip(metric(&route));
+            if let Some((prefix, metric)) = found.filter(|it| !wanted.contains(it)) {
+                changes.push(Message::DelRoute(route_to(table, prefix, RouteType::Unicast, metric)));
+            }
+        })?;
         netlink.change_all(changes)?;
         let rest = READ_EVERY.max((sys::now() - began) * REST_FACTOR);
         self.due = if self.networks.is_empty() { Time::NEVER } else { sys::now() + rest };

@@ -15,7 +15,7 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 use super::backoff;
 use super::interfaces::{self, Interface, Interfaces};
 use super::netlink::Netlink;
-use super::route_message::{FAMILIES, place, route_to};
+use super::route_message::{Listing, place, route_to};
 use super::settings;
 
 /// By then every node has a route to a new address.
@@ -245,16 +245,8 @@ impl Device {
     /// Returns the addresses that lack their own route.
     pub fn mend_network_routes(&self, setting: &mut Setting) -> io::Result<Vec<IpNet>> {
         let mut present = BTreeSet::new();
-        for family in FAMILIES {
-            let mut request = RouteMessage::default();
-            (request.header.address_family, request.header.protocol) = (family, RouteProtocol::Kernel);
-            request.attributes.push(RouteAttribute::Oif(self.index));
-            setting.netlink.dump(Message::GetRoute(request), |message| {
-                if let Message::NewRoute(route) = message {
-                    present.extend(place(&route).map(|(_, prefix)| prefix));
-                }
-            })?;
-        }
+        Listing::of_kernel_on(self.index)
+            .read(setting.netlink, |route| present.extend(place(&route).map(|it| it.1)))?;
         let mut bare = Vec::new();
         for &address in
             setting.config.addresses.iter().filter(|it| setting.interfaces.can_use(self.index, it.addr()))

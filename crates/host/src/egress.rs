@@ -13,10 +13,9 @@ use netlink_packet_route::neighbour::{NeighbourAttribute, NeighbourMessage};
 use netlink_packet_route::route::{RouteAttribute, RouteMetric, RouteType};
 
 use super::interfaces::Interfaces;
-use super::lookup::question;
 use super::mirror::single_hop;
 use super::netlink::{Netlink, family};
-use super::route_message::source_of;
+use super::route_message::{question, source_of};
 
 /// The bits of the groups `RTNLGRP_IPV6_RULE` and `RTNLGRP_NEXTHOP`.
 const IPV6_RULES: i32 = 1 << 18;

@@ -20,7 +20,8 @@ use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, RouteType};
 
 use super::netlink::Netlink;
-use super::route_message::{FAMILIES, metric, ours, place, route_to, source_of};
+use super::prefix::halves;
+use super::route_message::{Listing, metric, place, route_to, source_of};
 use super::routes::Routes;
 use crate::tables;
 
@@ -88,7 +89,12 @@ impl Fence {
         });
         self.add(now, needs.networks);
         self.wanted.extend(
-            halves(&needs.diverted).map(|half| ((MAIN_TABLE, half, METRIC), (RouteType::Unicast, now))),
+            needs
+                .diverted
+                .iter()
+                .copied()
+                .flat_map(halves)
+                .map(|half| ((MAIN_TABLE, half, METRIC), (RouteType::Unicast, now))),
         );
         let single = needs.diverted.iter().filter(|it| it.prefix_len() == it.max_prefix_len());
         self.wanted.extend(
@@ -139,15 +145,8 @@ impl Fence {
     /// Reads back what the kernel really has.
     pub fn audit(&mut self, netlink: &mut Netlink) -> io::Result<()> {
         self.present.clear();
-        for family in FAMILIES {
-            netlink.dump(Message::GetRoute(ours(family)), |message| {
-                if let Message::NewRoute(route) = message {
-                    let found = (route.header.kind, source_of(&route));
-                    self.present.extend(recognise(&route).map(|place| (place, found)));
-                }
-            })?;
-        }
-        Ok(())
+        let found = |route: RouteMessage| Some((recognise(&route)?, (route.header.kind, source_of(&route))));
+        Listing::OURS.read(netlink, |route| self.present.extend(found(route))).map(drop)
     }
 
     /// Adds what is wanted, and removes nothing. At a boot `device` is 0, and the routes into it wait for the daemon.
@@ -198,10 +197,6 @@ fn request(
         route.header.scope = RouteScope::Link;
     }
     route
-}
-
-fn halves(networks: &BTreeSet<IpNet>) -> impl Iterator<Item = IpNet> {
-    networks.iter().flat_map(|it| it.subnets(it.prefix_len() + 1)).flatten()
 }
 
 fn recognise(route: &RouteMessage) -> Option<Place> {

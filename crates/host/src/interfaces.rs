@@ -13,12 +13,12 @@ use neap_sys as sys;
 use netlink_packet_core::{DefaultNla, Nla, NlasIterator};
 use netlink_packet_route::address::{AddressAttribute, AddressFlags, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
-use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
+use netlink_packet_route::route::RouteType;
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
-use super::netlink::Netlink;
+use super::netlink::{Netlink, link_message};
 use super::remotes::Remote;
-use super::route_message::place;
+use super::route_message::{Listing, place};
 
 /// The interface group of our TUN device, by which a later run knows it under any name.
 pub const DEVICE_GROUP: u32 = 6327;
@@ -104,9 +104,7 @@ impl Interfaces {
     pub fn delete_former_device(&self, netlink: &mut Netlink, device: u32) -> io::Result<()> {
         let deletion = |(&index, entry): (&u32, &Entry)| {
             tracing::info!("deleting {}, which an earlier run used", entry.name);
-            let mut link = LinkMessage::default();
-            link.header.index = index;
-            Message::DelLink(link)
+            Message::DelLink(link_message(index))
         };
         netlink.change_all(self.former_devices(device).map(deletion)).map(drop)
     }
@@ -390,22 +388,15 @@ pub fn readdress(netlink: &mut Netlink, index: u32, old: &[IpNet], new: &Config)
 /// that has its carrier back, and the local route of a new IPv6 address. Until then it drops packets without a word.
 fn is_in_use(netlink: &mut Netlink, index: u32, addresses: &[IpNet]) -> io::Result<bool> {
     let mut awaited: BTreeSet<_> = addresses.iter().map(IpNet::addr).filter(IpAddr::is_ipv6).collect();
-    let mut request = RouteMessage::default();
-    request.header.address_family = AddressFamily::Inet6;
-    request.header.kind = RouteType::Local;
-    request.attributes.push(RouteAttribute::Oif(index));
-    netlink.dump(Message::GetRoute(request), |message| {
-        if let Message::NewRoute(route) = message
-            && let Some((_, prefix)) = place(&route)
-        {
-            awaited.remove(&prefix.addr());
-        }
+    let listing =
+        Listing { family: Some(AddressFamily::Inet6), interface: Some(index), ..Listing::default() };
+    listing.read(netlink, |route| {
+        let local = place(&route).filter(|_| route.header.kind == RouteType::Local);
+        awaited.retain(|&it| local.is_none_or(|(_, prefix)| prefix.addr() != it));
     })?;
     // Asking for the link takes the lock too, so that comes last.
-    let mut link = LinkMessage::default();
-    link.header.index = index;
     Ok(awaited.is_empty()
-        && matches!(netlink.get(Message::GetLink(link))?,
+        && matches!(netlink.get(Message::GetLink(link_message(index)))?,
             Some(Message::NewLink(link)) if link.header.flags.contains(LinkFlags::Running)))
 }
 

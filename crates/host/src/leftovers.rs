@@ -5,32 +5,23 @@ use std::io;
 use anyhow::Context;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::link::{LinkAttribute, LinkMessage};
-use netlink_packet_route::route::{RouteAttribute, RouteMessage};
-use netlink_packet_route::rule::{RuleAttribute, RuleMessage};
+use netlink_packet_route::route::RouteAttribute;
 use netlink_packet_route::tc::{TcAttribute, TcHandle, TcMessage};
 
 use crate::interfaces::{DEVICE_GROUP, Interfaces};
 use crate::netlink::Netlink;
 use crate::nftables::Deed;
-use crate::route_message::{FAMILIES, PROTOCOL, ours};
+use crate::route_message::{FAMILIES, Listing};
+use crate::rules;
 use crate::steering::Filter;
 
 /// Removes the routes, the rules, the devices, the settings and the seal. No daemon may run.
 pub fn lift() -> anyhow::Result<()> {
     let deed = Deed::borrow().context("cannot delete the nftables table")?;
-    let (mut netlink, mut interfaces, mut deletions) = (Netlink::open(0)?, Interfaces::default(), Vec::new());
-    for family in FAMILIES {
-        deletions.extend(deletions_of(&mut netlink, ours(family))?);
-        let mut rules = RuleMessage::default();
-        rules.header.family = family;
-        netlink.dump(Message::GetRule(rules), |message| {
-            if let Message::NewRule(rule) = message
-                && rule.attributes.contains(&RuleAttribute::Protocol(PROTOCOL.into()))
-            {
-                deletions.push(Message::DelRule(rule));
-            }
-        })?;
-    }
+    let (mut netlink, mut interfaces) = (Netlink::open(0)?, Interfaces::default());
+    let mut deletions = deletions_of(&mut netlink, Listing::OURS)?;
+    deletions
+        .extend(rules::list(&mut netlink)?.into_iter().filter(rules::has_our_protocol).map(Message::DelRule));
     if let Some(error) = netlink.change_all(deletions)? {
         return Err(error).context("cannot delete Neap's routes and rules");
     }
@@ -50,16 +41,13 @@ pub fn lift() -> anyhow::Result<()> {
     deed.map_or(Ok(()), Deed::give_up).context("cannot delete the nftables table")
 }
 
-/// The requests that delete all routes like this one.
-fn deletions_of(netlink: &mut Netlink, like: RouteMessage) -> io::Result<Vec<Message>> {
+fn deletions_of(netlink: &mut Netlink, listing: Listing) -> io::Result<Vec<Message>> {
     let mut deletions = Vec::new();
-    netlink.dump(Message::GetRoute(like), |message| {
-        if let Message::NewRoute(mut route) = message {
-            // The kernel lists flags, such as that of a dead route, which it takes in no request.
-            route.header.flags = Default::default();
-            route.attributes.retain(|it| !matches!(it, RouteAttribute::CacheInfo(_)));
-            deletions.push(Message::DelRoute(route));
-        }
+    listing.read(netlink, |mut route| {
+        // The kernel lists flags, such as that of a dead route, which it takes in no request.
+        route.header.flags = Default::default();
+        route.attributes.retain(|it| !matches!(it, RouteAttribute::CacheInfo(_)));
+        deletions.push(Message::DelRoute(route));
     })?;
     Ok(deletions)
 }
@@ -67,9 +55,7 @@ fn deletions_of(netlink: &mut Netlink, like: RouteMessage) -> io::Result<Vec<Mes
 /// Removes what only release 0.4.1 used: the routes in two tables, and its filters.
 pub fn remove_outdated(netlink: &mut Netlink) -> io::Result<()> {
     for (family, table) in FAMILIES.into_iter().zip([632_899_996, 632_899_997]) {
-        let mut like = RouteMessage::default();
-        (like.header.address_family, like.attributes) = (family, vec![RouteAttribute::Table(table)]);
-        let deletions = deletions_of(netlink, like)?;
+        let deletions = deletions_of(netlink, Listing { family: Some(family), ..Listing::of_table(table) })?;
         netlink.change_all(deletions)?;
     }
     remove_filters(netlink)

@@ -3,22 +3,12 @@
 use std::io;
 use std::net::IpAddr;
 
-use ipnet::IpNet;
 use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::route::{RouteAttribute, RouteMessage};
 
 use super::mirror::single_hop;
-use super::netlink::{Netlink, family};
+use super::netlink::Netlink;
+use super::route_message::question;
 use super::steering::SINK;
-
-/// The request for the route that the host's own traffic for the address takes.
-pub fn question(address: IpAddr) -> RouteMessage {
-    let (mut request, host) = (RouteMessage::default(), IpNet::from(address));
-    request.header.address_family = family(host);
-    request.header.destination_prefix_length = host.prefix_len();
-    request.attributes.push(RouteAttribute::Destination(address.into()));
-    request
-}
 
 /// The interface and the gateway by which the host sends its own traffic for the address, unless it refuses that.
 pub fn next_hop(netlink: &mut Netlink, address: IpAddr) -> Option<(u32, Option<IpAddr>)> {

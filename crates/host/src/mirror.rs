@@ -23,7 +23,7 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use self::next_hops::NextHops;
 use super::netlink::{Netlink, family};
-use super::route_message::{FAMILIES, PROTOCOL, address, metric, place};
+use super::route_message::{FAMILIES, Listing, PROTOCOL, address, metric, place, question};
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE;
 /// `RTNLGRP_NEXTHOP`. The IPv4 routes that use a next-hop object go with it, and have no notices of their own.
@@ -118,11 +118,8 @@ impl Mirror {
 
     /// The live next hops of the route that the host would take to the address. It need not be a mirrored one.
     pub fn look_up(&self, netlink: &mut Netlink, address: IpAddr) -> Vec<Route> {
-        let (mut request, host) = (RouteMessage::default(), IpNet::from(address));
-        request.header.address_family = family(host);
-        request.header.destination_prefix_length = host.prefix_len();
+        let mut request = question(address);
         request.header.flags = RouteFlags::FibMatch;
-        request.attributes.push(RouteAttribute::Destination(address.into()));
         match netlink.get(Message::GetRoute(request)) {
             Ok(Some(Message::NewRoute(route))) if entry(&route).is_some_and(|it| it.alive) => {
                 next_hops(&route, &self.objects)
@@ -170,12 +167,10 @@ impl Mirror {
         let mut fresh = Self { objects: std::mem::take(&mut self.objects), ..Self::default() };
         let mut stale = Vec::new();
         for (&table, family) in tables.iter().flat_map(|table| FAMILIES.map(|family| (table, family))) {
-            let mut request = RouteMessage::default();
-            request.header.address_family = family;
-            request.attributes.push(RouteAttribute::Table(table));
             let (mut meanwhile, mut changed) = (Netlink::open(GROUPS)?, false);
+            let listing = Listing { family: Some(family), ..Listing::of_table(table) };
             let whole =
-                netlink.dump(Message::GetRoute(request), |message| _ = fresh.notice(&message, &wanted))?;
+                listing.read(netlink, |route| _ = fresh.notice(&Message::NewRoute(route), &wanted))?;
             let heard_all = meanwhile.notices(|notice| {
                 if let Message::NewRoute(it) | Message::DelRoute(it) = &notice {
                     changed |= it.header.address_family == family

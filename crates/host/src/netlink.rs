@@ -115,8 +115,7 @@ impl Netlink {
     }
 
     pub fn bring_up(&mut self, interface: u32, attributes: Vec<LinkAttribute>) -> io::Result<()> {
-        let mut link = LinkMessage::default();
-        link.header.index = interface;
+        let mut link = link_message(interface);
         link.header.flags = LinkFlags::Up;
         link.header.change_mask = LinkFlags::Up;
         link.attributes = attributes;
@@ -242,6 +241,12 @@ impl AsFd for Netlink {
 
 pub fn family(prefix: IpNet) -> AddressFamily {
     if prefix.addr().is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 }
+}
+
+pub fn link_message(index: u32) -> LinkMessage {
+    let mut link = LinkMessage::default();
+    link.header.index = index;
+    link
 }
 
 fn deprecation() -> AddressAttribute {

@@ -18,7 +18,7 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::interfaces::Interfaces;
 use super::netlink::{Netlink, family};
-use super::route_message::{PROTOCOL, place};
+use super::route_message::{Listing, PROTOCOL, place};
 
 const READ_EVERY: Span = Span::millis(200);
 /// An interface may have all the Internet's routes, so a read is followed by a rest of this many times its processor time.
@@ -58,17 +58,10 @@ impl OnLink {
     /// Gives `interfaces` their networks.
     pub fn read(&mut self, now: Time, netlink: &mut Netlink, interfaces: &mut Interfaces) -> io::Result<()> {
         let before = sys::thread_time();
-        let mut routes = |family, protocol, interface: Option<u32>| {
-            let (mut request, mut found) = (RouteMessage::default(), BTreeSet::new());
-            (request.header.address_family, request.header.protocol) = (family, protocol);
-            request.attributes.push(RouteAttribute::Table(MAIN_TABLE));
-            request.attributes.extend(interface.map(RouteAttribute::Oif));
-            netlink.dump(Message::GetRoute(request), |message| {
-                if let Message::NewRoute(route) = message {
-                    found.extend(on_link(&route));
-                }
-            })?;
-            io::Result::Ok(found)
+        let mut routes = |family, protocol: RouteProtocol, interface| {
+            let (protocol, mut found) = (Some(protocol.into()), BTreeSet::new());
+            let listing = Listing { family: Some(family), table: Some(MAIN_TABLE), protocol, interface };
+            listing.read(netlink, |route| found.extend(on_link(&route))).map(|_| found)
         };
         // A router has advertised these, to the kernel or to a network manager.
         let mut usual = routes(AddressFamily::Inet6, RouteProtocol::Kernel, None)?;

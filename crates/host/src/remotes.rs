@@ -8,9 +8,7 @@ use std::fmt::Debug;
 use std::io;
 use std::net::IpAddr;
 
-use netfilter_core::{
-    Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload, ParseableParametrized,
-};
+use netfilter_core::{Emitable, ParseableParametrized};
 use netlink_packet_core::NlasIterator;
 use netlink_packet_generic::ctrl::nlas::GenlCtrlAttrs;
 use netlink_packet_generic::ctrl::{GenlCtrl, GenlCtrlCmd};
@@ -18,7 +16,6 @@ use netlink_packet_generic::{GenlFamily, GenlHeader, GenlMessage};
 use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_packet_wireguard::{WireguardAttribute, WireguardCmd, WireguardMessage, WireguardPeerAttribute};
-use netlink_sys::Socket;
 
 use crate::netlink::Netlink;
 
@@ -167,28 +164,9 @@ where
 {
     let mut request = GenlMessage::from_payload(request);
     request.set_resolved_family_id(family);
-    let mut request = NetlinkMessage::from(request);
-    request.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
-    request.finalize();
-    let (socket, mut bytes) = (Socket::new(libc::NETLINK_GENERIC)?, vec![0; request.buffer_len()]);
-    request.serialize(&mut bytes);
-    socket.send(&bytes, 0)?;
-    // The kernel has each part ready by the time that it is read, so nothing is ever waited for.
-    socket.set_nonblocking(true)?;
     let mut answers = Vec::new();
-    loop {
-        let (datagram, _) = socket.recv_from_full()?;
-        let mut rest = &datagram[..];
-        while !rest.is_empty() {
-            let answer = NetlinkMessage::<GenlMessage<F>>::deserialize(rest).map_err(io::Error::other)?;
-            rest = rest.get((answer.header.length as usize).next_multiple_of(4)..).unwrap_or_default();
-            match answer.payload {
-                NetlinkPayload::InnerMessage(message) => answers.push(message.payload),
-                NetlinkPayload::Error(error) => return Err(error.to_io()),
-                _ => return Ok(answers),
-            }
-        }
-    }
+    crate::dump::dump(libc::NETLINK_GENERIC, request.into(), |it: GenlMessage<F>| answers.push(it.payload))?;
+    Ok(answers)
 }
 
 #[cfg(test)]

@@ -5,9 +5,9 @@ use std::{fs, io};
 use neap_packet::UNFORWARDED_HOP_LIMIT;
 use netlink_packet_core::{DefaultNla, NLA_F_NESTED};
 use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::link::{LinkAttribute, LinkMessage};
+use netlink_packet_route::link::LinkAttribute;
 
-use super::netlink::Netlink;
+use super::netlink::{Netlink, link_message};
 
 /// The device has no carrier while no daemon holds it. This makes the kernel, and other routing daemons, pass its
 /// routes by then, so that the guards behind them apply.
@@ -57,6 +57,15 @@ pub fn enable_ipv6(device: &str) {
     }
 }
 
+/// The ranges of the ports that the kernel gives to no socket unasked, as far as a rule can name them.
+pub fn server_ports() -> Vec<(u16, u16)> {
+    let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let mut range = range.split_whitespace().filter_map(|it| it.parse::<u16>().ok());
+    let (first, last) = (range.next().unwrap_or(1024), range.next().unwrap_or(u16::MAX));
+    let outside = [(1, first.saturating_sub(1)), (last.saturating_add(1), u16::MAX - 1)];
+    outside.into_iter().filter(|it| it.0 <= it.1).collect()
+}
+
 /// `interface` may be `all`.
 pub fn read_ipv4(interface: &str, name: &str) -> Option<u32> {
     fs::read_to_string(format!("/proc/sys/net/ipv4/conf/{interface}/{name}")).ok()?.trim().parse().ok()
@@ -83,8 +92,7 @@ pub enum Ipv4 {
 pub fn turn_on(netlink: &mut Netlink, index: u32, setting: Ipv4) -> io::Result<()> {
     // `IFLA_INET_CONF`, which is in `AF_INET`.
     let path = [libc::AF_INET as u16 | NLA_F_NESTED, 1 | NLA_F_NESTED, setting as u16];
-    let mut link = LinkMessage::default();
-    link.header.index = index;
+    let mut link = link_message(index);
     link.attributes.push(nested(libc::IFLA_AF_SPEC, &path, &1_u32.to_ne_bytes()));
     netlink.change_one(Message::SetLink(link))
 }

@@ -10,7 +10,7 @@ use neap_core::Time;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage};
 
-use super::message::{Kind, dumps, recognise, whole};
+use super::message::{Kind, listings, recognise, whole};
 use super::{Routes, Want, block_around, networks_of, source};
 use crate::intent::Inheritance;
 use crate::netlink::Netlink;
@@ -21,23 +21,20 @@ impl Routes {
     /// With `adopt`, the prefixes of an earlier run are taken over, whichever table they are in.
     pub fn audit(&mut self, now: Time, netlink: &mut Netlink, adopt: bool) -> io::Result<()> {
         let expected = std::mem::take(&mut self.present);
-        for request in dumps(self.device) {
-            netlink.dump(request, |message| {
-                let Message::NewRoute(message) = message else { return };
-                match recognise(&message) {
-                    Some((table, route @ (prefix, kind))) if table == self.table_of(route) => {
-                        self.present.insert(route);
-                        if kind.is_device() && !self.is_current(prefix, &message) {
-                            self.outdated.insert(prefix);
-                            let is_ours = |used: &IpAddr| self.sources.iter().any(|it| it.addr() == *used);
-                            let used = source_of(&message).filter(is_ours).filter(|_| adopt);
-                            let first = source(&self.sources, prefix)
-                                .filter(|&it| used.is_some_and(|used| used != it));
-                            self.passed_over.extend(first);
-                        }
+        for listing in listings(self.device) {
+            listing.read(netlink, |message| match recognise(&message) {
+                Some((table, route @ (prefix, kind))) if table == self.table_of(route) => {
+                    self.present.insert(route);
+                    if kind.is_device() && !self.is_current(prefix, &message) {
+                        self.outdated.insert(prefix);
+                        let is_ours = |used: &IpAddr| self.sources.iter().any(|it| it.addr() == *used);
+                        let used = source_of(&message).filter(is_ours).filter(|_| adopt);
+                        let first =
+                            source(&self.sources, prefix).filter(|&it| used.is_some_and(|used| used != it));
+                        self.passed_over.extend(first);
                     }
-                    other => self.strays.extend(other.filter(|_| adopt)),
                 }
+                other => self.strays.extend(other.filter(|_| adopt)),
             })?;
         }
         let missing = &expected - &self.present;
@@ -65,10 +62,9 @@ impl Routes {
     /// Puts back what someone has removed. Unlike an audit, that does not add to a backlog.
     pub fn put_back(&mut self, netlink: &mut Netlink) -> io::Result<()> {
         let mut missing = self.present.clone();
-        for request in dumps(self.device) {
-            netlink.dump(request, |message| {
-                if let Message::NewRoute(message) = message
-                    && let Some((table, route)) = recognise(&message)
+        for listing in listings(self.device) {
+            listing.read(netlink, |message| {
+                if let Some((table, route)) = recognise(&message)
                     && table == self.table_of(route)
                 {
                     missing.remove(&route);

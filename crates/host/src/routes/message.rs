@@ -8,7 +8,7 @@ use neap_packet::is_default;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol, RouteScope, RouteType};
 
-use crate::route_message::{FAMILIES, metric, ours, place, route_to};
+use crate::route_message::{Listing, metric, place, route_to};
 use crate::tables;
 
 /// Above what hosts give their own routes, so an equal prefix of theirs wins.
@@ -83,15 +83,9 @@ pub fn request(
     if add { Message::NewRoute(route) } else { Message::DelRoute(route) }
 }
 
-/// The requests that list all of these routes.
-pub fn dumps(device: u32) -> impl Iterator<Item = Message> {
-    let unlearned = move |family| {
-        let mut request = ours(family);
-        request.header.protocol = RouteProtocol::Kernel;
-        request.attributes.push(RouteAttribute::Oif(device));
-        request
-    };
-    FAMILIES.into_iter().flat_map(move |family| [ours(family), unlearned(family)]).map(Message::GetRoute)
+/// Between them they have all of these routes.
+pub fn listings(device: u32) -> [Listing; 2] {
+    [Listing::OURS, Listing::of_kernel_on(device)]
 }
 
 pub fn is_unlearned(route: &RouteMessage) -> bool {

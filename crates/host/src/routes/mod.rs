@@ -19,7 +19,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::IpAddr;
 use std::ops::Bound::{Excluded, Included};
 
 use ipnet::IpNet;
@@ -33,7 +33,7 @@ use netlink_packet_route::RouteNetlinkMessage as Message;
 use self::message::Kind;
 pub use self::message::is_unlearned;
 use super::netlink::{MAX_REQUESTS, Netlink, family};
-use super::prefix::{halves, outwards};
+use super::prefix::{EVERYTHING, halves, outwards};
 use super::tables;
 
 /// A block has 2 to this power addresses. It is small, so that it is soon whole and cheap to take apart.
@@ -65,6 +65,7 @@ pub enum Standing {
 /// A route, and whether to add or remove it.
 type Step = ((IpNet, Kind), bool);
 
+#[derive(Default)]
 pub struct Routes {
     device: u32,
     table: u32,
@@ -112,43 +113,15 @@ pub struct Routes {
     broken: BTreeSet<IpNet>,
     /// When the present backlog began, and when it last grew.
     gathering: Option<(Time, Time)>,
-    complaints: RateLimit,
+    /// It is made at the first failure.
+    complaints: Option<RateLimit>,
     /// The routes into the device are to be [`Kind::Unlearned`].
     is_unlearned: bool,
 }
 
 impl Routes {
     pub fn new(device: u32, table: u32) -> Self {
-        Self {
-            device,
-            table,
-            wanted: BTreeMap::new(),
-            ranges: BTreeSet::new(),
-            covering: BTreeSet::new(),
-            shadows: BTreeSet::new(),
-            has_old_shadows: false,
-            own: BTreeSet::new(),
-            sources: Vec::new(),
-            served: BTreeSet::new(),
-            returning: BTreeSet::new(),
-            split: BTreeSet::new(),
-            awaited: BTreeMap::new(),
-            next_release: Time::NEVER,
-            filters: Default::default(),
-            reached: TunnelEnds::default(),
-            own_ends: BTreeSet::new(),
-            sieved: BTreeSet::new(),
-            strays: Vec::new(),
-            outdated: BTreeSet::new(),
-            passed_over: BTreeSet::new(),
-            present: BTreeSet::new(),
-            dirty: BTreeSet::new(),
-            blocks: BTreeSet::new(),
-            broken: BTreeSet::new(),
-            gathering: None,
-            complaints: RateLimit::new(3, Span::secs(60)),
-            is_unlearned: false,
-        }
+        Self { device, table, next_release: Time::NEVER, ..Self::default() }
     }
 
     /// How many prefixes may need a change.
@@ -505,13 +478,9 @@ impl Routes {
 
     /// The prefixes whose routes the tunnels' datagrams must pass by: default routes, and those that a peer may be in.
     pub fn defaults(&self) -> Vec<IpNet> {
-        let all = [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()].into_iter().flat_map(
-            |zero| {
-                let of_length =
-                    move |length| IpNet::new_assert(zero, 0).subnets(length).into_iter().flatten();
-                (0..=longest_default(zero.is_ipv4())).flat_map(of_length)
-            },
-        );
+        let all = EVERYTHING.into_iter().flat_map(|whole| {
+            (0..=longest_default(whole.addr().is_ipv4())).flat_map(move |it| whole.subnets(it)).flatten()
+        });
         all.filter(|prefix| self.wanted.contains_key(prefix)).chain(self.sieved.iter().copied()).collect()
     }
 
@@ -758,7 +727,7 @@ impl Routes {
                 matches!(error.raw_os_error(), Some(libc::EACCES | libc::EAFNOSUPPORT | libc::EOPNOTSUPP));
             if is_off && route.0.addr().is_ipv6() {
                 needless.push(route.0);
-            } else if add && self.complaints.allow(now) {
+            } else if add && self.complaints.get_or_insert(RateLimit::new(3, Span::secs(60))).allow(now) {
                 tracing::warn!("cannot install a kernel route to {}: {error}", route.0);
             }
         }

@@ -12,7 +12,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage};
 
 use super::Routes;
 use crate::netlink::Netlink;
-use crate::route_message::{FAMILIES, PROTOCOL, place};
+use crate::route_message::{Listing, PROTOCOL, place};
 
 impl Routes {
     fn shadow(&self, route: &RouteMessage) -> Option<IpNet> {
@@ -38,15 +38,8 @@ impl Routes {
     /// Call it when routes may have come or gone without a notice.
     pub fn read_shadows(&mut self, netlink: &mut Netlink) -> io::Result<()> {
         let mut found = BTreeSet::new();
-        for family in FAMILIES.into_iter().filter(|_| self.table == MAIN_TABLE && !self.ranges.is_empty()) {
-            let mut request = RouteMessage::default();
-            request.header.address_family = family;
-            request.attributes.push(RouteAttribute::Table(MAIN_TABLE));
-            netlink.dump(Message::GetRoute(request), |message| {
-                if let Message::NewRoute(route) = message {
-                    found.extend(self.shadow(&route));
-                }
-            })?;
+        if self.table == MAIN_TABLE && !self.ranges.is_empty() {
+            Listing::of_table(MAIN_TABLE).read(netlink, |route| found.extend(self.shadow(&route)))?;
         }
         let changed = &found ^ &self.shadows;
         (self.shadows, self.has_old_shadows) = (found, false);

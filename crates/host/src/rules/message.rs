@@ -9,8 +9,9 @@ use netlink_packet_route::route::RouteRealm;
 use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 
+use crate::mirror::LOCAL_TABLE;
 use crate::netlink::Netlink;
-use crate::route_message::PROTOCOL;
+use crate::route_message::{FAMILIES, PROTOCOL};
 use crate::tables;
 
 /// Just before the main table's. Rules of one priority apply in the order of their making.
@@ -147,15 +148,29 @@ impl Found {
     }
 }
 
-pub fn dump(netlink: &mut Netlink, family: AddressFamily) -> io::Result<Vec<Found>> {
-    let (mut request, mut found) = (RuleMessage::default(), Vec::new());
-    request.header.family = family;
-    netlink.dump(Message::GetRule(request), |message| {
-        if let Message::NewRule(rule) = message {
-            found.extend((rule.header.family == family).then(|| read(&rule)));
-        }
+/// All the rules of both IP versions.
+pub fn list(netlink: &mut Netlink) -> io::Result<Vec<RuleMessage>> {
+    let mut rules = Vec::new();
+    netlink.dump(Message::GetRule(RuleMessage::default()), |message| match message {
+        Message::NewRule(rule) if FAMILIES.contains(&rule.header.family) => rules.push(rule),
+        _ => {}
     })?;
-    Ok(found)
+    Ok(rules)
+}
+
+/// Those of IPv4, and those of IPv6.
+pub fn dump(netlink: &mut Netlink) -> io::Result<[Vec<Found>; 2]> {
+    let rules = list(netlink)?;
+    Ok(FAMILIES.map(|family| rules.iter().filter(|it| it.header.family == family).map(read).collect()))
+}
+
+pub fn has_our_protocol(rule: &RuleMessage) -> bool {
+    rule.attributes.contains(&RuleAttribute::Protocol(PROTOCOL.into()))
+}
+
+/// The table that another program's rule looks in for the ways out of the host.
+pub fn foreign_table(rule: &RuleMessage) -> Option<u32> {
+    Some(read(rule).rule.table).filter(|table| ![0, LOCAL_TABLE].contains(table) && !has_our_protocol(rule))
 }
 
 pub fn read(message: &RuleMessage) -> Found {

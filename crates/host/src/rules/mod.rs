@@ -30,13 +30,14 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use self::early::Early;
 pub use self::intent::Intent;
-pub use self::message::{DHCP_PORTS, Marks};
+pub use self::message::{DHCP_PORTS, Marks, foreign_table, has_our_protocol, list};
 use self::message::{Found, LATE, PRIORITY, Rule, dump, write};
 pub use self::sources::cover;
 use super::backoff::Backoff;
 use super::mirror::LOCAL_TABLE;
 use super::netlink::Netlink;
 use super::nftables::{self, Version};
+use super::prefix::EVERYTHING;
 use super::route_message::FAMILIES;
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
@@ -110,11 +111,10 @@ impl Rules {
 
     /// The destinations for which the host looks in the configured table, or has done so.
     pub fn in_use(&self, config: &Config) -> BTreeSet<IpNet> {
-        let everything = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];
         if config.table == MAIN_TABLE {
-            return everything.into();
+            return EVERYTHING.into();
         }
-        let families = self.families.iter().zip(everything);
+        let families = self.families.iter().zip(EVERYTHING);
         families.flat_map(|(family, all)| family.stand_ins.iter().map(move |to| to.unwrap_or(all))).collect()
     }
 
@@ -155,7 +155,7 @@ impl Rules {
         guards: impl Iterator<Item = IpNet>,
     ) -> io::Result<Vec<Replacement>> {
         self.stale = false;
-        let mut found = [dump(netlink, FAMILIES[0])?, dump(netlink, FAMILIES[1])?];
+        let mut found = dump(netlink)?;
         for ((family, state), found) in FAMILIES.into_iter().zip(&mut self.families).zip(&found) {
             state.follow(family, config.table, found);
         }
@@ -283,7 +283,8 @@ impl Family {
 
 /// The priority and the table of each rule of the host's that is tried before an exit, and is not for our marks.
 pub fn rivals(netlink: &mut Netlink, family: AddressFamily, config: &Config) -> io::Result<Vec<(u32, u32)>> {
-    let found = dump(netlink, family)?;
+    let [ipv4, ipv6] = dump(netlink)?;
+    let found = if family == AddressFamily::Inet { ipv4 } else { ipv6 };
     let exit = match config.table {
         MAIN_TABLE => Some(PRIORITY),
         _ => Early::find(config, &found).map(|it| it.operators_priority()),
@@ -300,11 +301,7 @@ pub fn rivals(netlink: &mut Netlink, family: AddressFamily, config: &Config) -> 
 
 /// Whether the rules are those of an exit's client of release 0.4.1, which alone has such priorities.
 pub fn has_gate(netlink: &mut Netlink) -> bool {
-    FAMILIES
-        .into_iter()
-        .flat_map(|it| dump(netlink, it))
-        .flatten()
-        .any(|it| it.ours && it.priority == 2_140_000_000)
+    dump(netlink).iter().flatten().flatten().any(|it| it.ours && it.priority == 2_140_000_000)
 }
 
 /// The tables in which the host's rules may look for a way to the Internet for what comes out of the overlay. `is_own` tells
@@ -315,15 +312,12 @@ pub fn lookups(
     is_own: impl Fn(IpNet) -> bool,
 ) -> io::Result<BTreeSet<u32>> {
     let mut tables = BTreeSet::from([MAIN_TABLE]);
-    for family in FAMILIES {
-        for Found { rule, .. } in dump(netlink, family)?.into_iter().filter(|it| !it.ours) {
-            if rule.is_inverted
-                || rule.from_device.is_none_or(|it| it == config.device) && !rule.from.is_some_and(&is_own)
-            {
-                let is_lookup = rule.longer_than.is_none() && ![0, LOCAL_TABLE].contains(&rule.table);
-                let is_for_all = rule.is_inverted || rule.to.is_none_or(is_default);
-                tables.extend(Some(rule.table).filter(|_| is_lookup && is_for_all));
-            }
+    for Found { rule, .. } in dump(netlink)?.into_iter().flatten().filter(|it| !it.ours) {
+        let is_for_overlay =
+            rule.from_device.is_none_or(|it| it == config.device) && !rule.from.is_some_and(&is_own);
+        let is_lookup = rule.longer_than.is_none() && ![0, LOCAL_TABLE].contains(&rule.table);
+        if is_lookup && (rule.is_inverted || is_for_overlay && rule.to.is_none_or(is_default)) {
+            tables.insert(rule.table);
         }
     }
     Ok(tables)

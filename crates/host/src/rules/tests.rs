@@ -2,8 +2,6 @@
 
 use std::net::IpAddr;
 
-use std::net::SocketAddr;
-
 use netlink_packet_route::IpProtocol;
 
 use super::message::{COPIES, read};
@@ -40,7 +38,7 @@ struct Packet {
     source_port: u16,
 }
 
-/// A client of an exit, for one IP version. SSH listens on both its addresses.
+/// A client of an exit, for one IP version.
 struct Host {
     version: usize,
     table: u32,
@@ -52,7 +50,8 @@ impl Host {
     fn new(version: usize, table: u32, mut rules: Vec<Found>) -> Self {
         let addresses = vec![address(OUTSIDE[version]), address(ANNOUNCED[version])];
         let intent = Intent {
-            services: addresses.iter().map(|&it| SocketAddr::new(it, 22)).collect(),
+            serving: addresses[..1].into(),
+            server_ports: vec![(1, 1023)],
             exit: Exit {
                 defaults: vec![prefix("0.0.0.0/0"), prefix("::/0")],
                 announced: addresses[1..].into(),
@@ -163,15 +162,13 @@ fn only_the_low_byte_of_a_mark_steers() {
 }
 
 #[test]
-fn without_marks_a_listening_port_answers_and_no_call_of_an_announced_address_leaks() {
+fn without_marks_a_servers_port_answers_and_no_call_of_an_announced_address_leaks() {
     for host in hosts() {
-        for from in [OUTSIDE, ANNOUNCED] {
-            let answer = |to| Packet { source_port: 22, ..host.between(from, to) };
-            assert_eq!([INTERNET, OVERLAY].map(|to| host.way(answer(to))), ["uplink", "overlay"]);
-            assert_eq!(host.way(Packet { mark: Marks::INSIDE.value, ..answer(INTERNET) }), "exit");
-        }
+        let answer = |to| Packet { source_port: 22, ..host.between(OUTSIDE, to) };
+        assert_eq!([INTERNET, OVERLAY].map(|to| host.way(answer(to))), ["uplink", "overlay"]);
+        assert_eq!(host.way(Packet { mark: Marks::INSIDE.value, ..answer(INTERNET) }), "exit");
         for protocol in [IpProtocol::Tcp, IpProtocol::Udp, IpProtocol::Icmp] {
-            for source_port in [0, 21, 23, 5000, 40000, u16::MAX] {
+            for source_port in [0, 21, 22, 23, 5000, 40000, u16::MAX] {
                 let call = Packet { protocol, source_port, ..host.between(ANNOUNCED, INTERNET) };
                 assert_eq!(host.way(call), "exit");
             }

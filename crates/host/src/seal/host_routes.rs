@@ -9,12 +9,11 @@ use neap_core::{Span, Time};
 use neap_packet::{PRIVATE, is_default};
 use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::rule::{RuleAttribute, RuleMessage};
 
-use crate::mirror::{LOCAL_TABLE, Mirror, Route};
+use crate::mirror::{Mirror, Route};
 use crate::netlink::Netlink;
 use crate::prefix::{outwards, within};
-use crate::route_message::{FAMILIES, PROTOCOL};
+use crate::rules;
 
 /// A table may hold all the Internet's routes, so a read is followed by a rest of this many times its processor time.
 pub const REST_PER_READ: u64 = 30;
@@ -101,7 +100,9 @@ impl HostRoutes {
     /// Returns whether the routes have changed.
     pub fn notice(&mut self, notice: &Message) -> bool {
         self.is_stale |= match notice {
-            Message::NewRule(rule) => table_of(rule).is_some_and(|table| !self.scope.tables.contains(&table)),
+            Message::NewRule(rule) => {
+                rules::foreign_table(rule).is_some_and(|table| !self.scope.tables.contains(&table))
+            }
             Message::DelAddress(_) => true,
             _ => self.mirror.is_put_in_doubt_by(notice),
         };
@@ -153,15 +154,7 @@ impl HostRoutes {
             return Ok(());
         }
         let before = sys::thread_time();
-        for family in FAMILIES {
-            let mut request = RuleMessage::default();
-            request.header.family = family;
-            netlink.dump(Message::GetRule(request), |message| {
-                if let Message::NewRule(rule) = message {
-                    tables.extend(table_of(&rule));
-                }
-            })?;
-        }
+        tables.extend(rules::list(netlink)?.iter().filter_map(rules::foreign_table));
         self.scope.tables = tables;
         // A table that never stands still is left to the notices, and to the next audit.
         let count = Cell::new(0);
@@ -175,17 +168,4 @@ impl HostRoutes {
         (self.is_stale, self.next_read) = (is_cut_short, now + (sys::thread_time() - before) * REST_PER_READ);
         Ok(())
     }
-}
-
-/// The table that another program's rule looks in for the ways out of the host.
-fn table_of(rule: &RuleMessage) -> Option<u32> {
-    let mut table = u32::from(rule.header.table);
-    for attribute in &rule.attributes {
-        match *attribute {
-            RuleAttribute::Table(number) => table = number,
-            RuleAttribute::Protocol(protocol) if u8::from(protocol) == PROTOCOL => return None,
-            _ => {}
-        }
-    }
-    Some(table).filter(|table| ![0, LOCAL_TABLE].contains(table))
 }

@@ -17,8 +17,8 @@ use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMe
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 
 use crate::interfaces::DEVICE_GROUP;
-use crate::netlink::Netlink;
-use crate::route_message::{FAMILIES, metric, ours, place, route_to};
+use crate::netlink::{Netlink, link_message};
+use crate::route_message::{Listing, metric, place, route_to};
 use crate::settings;
 
 pub const NAME: &str = "neap-sink";
@@ -103,8 +103,10 @@ impl Sink {
                 Err(error) => failure = Some(error),
             }
         }
-        let others = &read(netlink, index)? - wanted;
-        netlink.change_all(others.into_iter().map(|place| Message::DelRoute(route(index, place))))?;
+        let mut found = Places::new();
+        Listing { interface: Some(index), ..Listing::OURS }
+            .read(netlink, |it| found.extend(recognise(&it)))?;
+        netlink.change_all(found.difference(wanted).map(|&place| Message::DelRoute(route(index, place))))?;
         let mut former = Vec::new();
         netlink.dump(Message::GetAddress(Default::default()), |message| {
             let is_former = |it: &AddressAttribute| matches!(*it, AddressAttribute::Address(it) if Some(it) != own && neap_packet::is_routable(it.into()));
@@ -126,9 +128,7 @@ impl Sink {
             && nix::net::if_::if_nametoindex(NAME).is_ok()
             && let Ok(index) = find(netlink)
         {
-            let mut link = LinkMessage::default();
-            link.header.index = index;
-            netlink.change_all([Message::DelLink(link)])?;
+            netlink.change_all([Message::DelLink(link_message(index))])?;
         }
         (self.index, self.present) = (None, Places::new());
         Ok(())
@@ -141,20 +141,6 @@ impl Sink {
             );
         }
     }
-}
-
-fn read(netlink: &mut Netlink, index: u32) -> io::Result<Places> {
-    let mut places = Places::new();
-    for family in FAMILIES {
-        let mut request = ours(family);
-        request.attributes.push(RouteAttribute::Oif(index));
-        netlink.dump(Message::GetRoute(request), |message| {
-            if let Message::NewRoute(found) = message {
-                places.extend(recognise(&found));
-            }
-        })?;
-    }
-    Ok(places)
 }
 
 /// The device's index, if there is one of that name and it is ours.
