@@ -277,6 +277,10 @@ fn a_stopped_daemons_host_may_change_a_networks_router_and_get_a_new_lease() {
     sh(&wire.far_end, "ip address add 10.70.2.9/32 dev world; ip address add 10.70.3.9/24 dev world");
     world.run(1, "ip route replace 10.70.1.0/24 via 192.0.2.7 && ip address add 10.70.3.1/24 dev uplink");
     // A route by the host's own address is one without a gateway.
+    assert_eq!(wire.carries(&world, 1, &["10.70.1.9", "10.70.2.9"]), [true; 2]);
+    world.until("the holder has heard of the lease", || {
+        world.run(1, "nft list ruleset").contains("10.70.3.0/24 . \"uplink\"")
+    });
     assert_eq!(wire.carries(&world, 1, &["10.70.1.9", "10.70.2.9", "10.70.3.9"]), [true; 3]);
 }
 
