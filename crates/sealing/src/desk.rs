@@ -34,6 +34,8 @@ impl Flags {
 
 /// Among a node's flags, it says that the node has a key.
 const LISTED: u8 = 0x80;
+/// While both nodes rotate their keys, a call comes in so many forms.
+const MOST_UNCHECKED: usize = 4;
 
 /// A handshake message that is to be sent.
 pub struct Letter {
@@ -56,8 +58,8 @@ pub(crate) struct Desk {
     /// By node id.
     flags: Box<[AtomicU8]>,
     raised: Mutex<Vec<(NodeId, News)>>,
-    /// The first message from each node that has no [door](crate::door::Door) yet.
-    unchecked: Mutex<BTreeMap<NodeId, Vec<u8>>>,
+    /// The first messages from each node that has no [door](crate::door::Door) yet.
+    unchecked: Mutex<BTreeMap<NodeId, Vec<Vec<u8>>>>,
     letters: Mutex<Vec<Letter>>,
     has_letters: AtomicBool,
     pub forged: AtomicU64,
@@ -104,12 +106,15 @@ impl Desk {
     }
 
     pub fn keep_unchecked(&self, node: NodeId, message: &[u8]) {
-        self.unchecked.lock().entry(node).or_insert_with(|| message.into());
+        let mut unchecked = self.unchecked.lock();
+        let kept = unchecked.entry(node).or_default();
+        kept.extend((kept.len() < MOST_UNCHECKED).then(|| message.into()));
+        drop(unchecked);
         self.raise(node, News::Call);
     }
 
-    pub fn take_unchecked(&self, node: NodeId) -> Option<Vec<u8>> {
-        self.unchecked.lock().remove(&node)
+    pub fn take_unchecked(&self, node: NodeId) -> Vec<Vec<u8>> {
+        self.unchecked.lock().remove(&node).unwrap_or_default()
     }
 
     pub fn send(&self, letters: Vec<Letter>) {

@@ -33,6 +33,8 @@ struct Mail {
     /// The stamp and attempt of the latest call.
     latest: Option<(u64, u8)>,
     call: Option<Admitted>,
+    /// The highest stamp that our calls have had, as far as either node knows. A clock that is set back does not lower it.
+    used: u64,
     /// The stamp of our own call, until that is answered.
     awaited: Option<u64>,
     answer: Option<Admitted>,
@@ -68,8 +70,9 @@ impl Door {
     /// Keeps the message for the control thread. A newer call takes the place of one that is still there.
     pub fn admit(&self, kind: Kind, bytes: &[u8]) -> Result<(), Refused> {
         let read = |pairing: &Arc<Pairing>| Some((pairing.macs.read(kind, bytes)?, pairing.clone()));
-        let (message, pairing) = self.pairings.iter().find_map(read).ok_or(Refused::Unauthentic)?;
+        let ((message, heard), pairing) = self.pairings.iter().find_map(read).ok_or(Refused::Unauthentic)?;
         let (mut mail, rank) = (self.mail.lock(), Some((message.stamp, message.attempt)));
+        mail.used = mail.used.max(heard);
         match kind {
             Kind::Call if rank > mail.latest => (mail.latest, mail.call) = (rank, Some((pairing, message))),
             Kind::Answer if mail.awaited == Some(message.stamp) => {
@@ -80,9 +83,23 @@ impl Door {
         Ok(())
     }
 
-    pub fn await_answer(&self, stamp: u64) {
+    pub fn write(&self, pairing: &Pairing, message: &Handshake) -> Vec<u8> {
+        let heard = self.mail.lock().latest.map_or(0, |(stamp, _)| stamp);
+        pairing.macs.write(message, heard)
+    }
+
+    /// Gives the stamp for a new call, and awaits its answer in the place of any other.
+    pub fn begin_call(&self, wall_us: u64) -> u64 {
         let mut mail = self.mail.lock();
-        (mail.awaited, mail.answer) = (Some(stamp), None);
+        mail.used = wall_us.max(mail.used.saturating_add(1));
+        (mail.awaited, mail.answer) = (Some(mail.used), None);
+        mail.used
+    }
+
+    /// Whether the node has heard a later call than ours, and so will never answer that.
+    pub fn is_call_outdated(&self) -> bool {
+        let mail = self.mail.lock();
+        mail.awaited.is_some_and(|stamp| stamp < mail.used)
     }
 
     /// An answer comes first, as packets wait for it.

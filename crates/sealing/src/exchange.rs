@@ -61,14 +61,7 @@ impl Exchange {
             me,
             keyring: Keyring { entries: HashMap::default(), needs: Needs::default(), desk },
             is_published: false,
-            shared: Shared {
-                run,
-                has_aes: has_aes(),
-                life: Span::ZERO,
-                next_stamp: 0,
-                outgoing,
-                handshakes: 0,
-            },
+            shared: Shared { run, has_aes: has_aes(), life: Span::ZERO, wall_us: 0, outgoing, handshakes: 0 },
             listed: BTreeSet::new(),
             peers: BTreeMap::new(),
             agenda: BTreeSet::new(),
@@ -160,7 +153,7 @@ impl Exchange {
         trust: &impl Trust,
         round_trip: impl Fn(NodeId) -> Span,
     ) -> Vec<Work> {
-        self.shared.next_stamp = self.shared.next_stamp.max(wall_us);
+        self.shared.wall_us = wall_us;
         self.take_news(now);
         let mut work = Vec::new();
         for _ in 0..MOST_IN_A_TURN {
@@ -193,7 +186,7 @@ impl Exchange {
         *at = Time::NEVER;
         peer.take_news(now, std::mem::take(flags), &mut self.shared);
         let unchecked = self.keyring.desk.take_unchecked(node);
-        if peer.door.is_none() && (peer.is_wanted() || unchecked.is_some()) {
+        if peer.door.is_none() && (peer.is_wanted() || !unchecked.is_empty()) {
             peer.door = Door::new(self.me, node, trust).map(Arc::new);
         }
         let has_door = peer.door.is_some();
@@ -249,5 +242,10 @@ impl Exchange {
 
     pub fn counts(&self) -> Counts {
         Counts { handshakes: self.shared.handshakes, forged: self.keyring.desk.forged.load(Relaxed) }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn lack_aes(&mut self) {
+        self.shared.has_aes = false;
     }
 }

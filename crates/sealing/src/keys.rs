@@ -72,6 +72,11 @@ impl SealingKey {
     pub(crate) fn is_worn(&self) -> bool {
         self.next_counter.load(Relaxed) >= WORN
     }
+
+    #[cfg(test)]
+    pub(crate) fn wear_out(&self) {
+        self.next_counter.store(WORN, Relaxed);
+    }
 }
 
 pub(crate) struct OpeningKey {

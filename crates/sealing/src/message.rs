@@ -9,7 +9,7 @@ use crate::keys::{SessionId, Trailer};
 use crate::trust::{OwnKey, PublicKey};
 
 const CONFIRMATION: u8 = 3;
-const HEAD: usize = 10;
+const HEAD: usize = 18;
 const MAC: usize = 32;
 const KEY: usize = 32;
 
@@ -108,17 +108,21 @@ impl Macs {
         Self { outbound: key(me, node), inbound: key(node, me) }
     }
 
-    pub fn write(&self, Handshake { kind, stamp, attempt, noise }: &Handshake) -> Vec<u8> {
-        let mut bytes = [&[*kind as u8, *attempt][..], &stamp.to_be_bytes(), noise].concat();
+    /// `heard` is the highest stamp of the other node's calls.
+    pub fn write(&self, Handshake { kind, stamp, attempt, noise }: &Handshake, heard: u64) -> Vec<u8> {
+        let mut bytes =
+            [&[*kind as u8, *attempt][..], &stamp.to_be_bytes(), &heard.to_be_bytes(), noise].concat();
         bytes.extend_from_slice(hmac::sign(&self.outbound, &bytes).as_ref());
         bytes
     }
 
-    /// Takes what [`Message::parse`] gave.
-    pub fn read(&self, kind: Kind, bytes: &[u8]) -> Option<Handshake> {
+    /// Takes what [`Message::parse`] gave. Also gives the stamp that the other node has heard.
+    pub fn read(&self, kind: Kind, bytes: &[u8]) -> Option<(Handshake, u64)> {
         let (body, mac) = bytes.split_last_chunk::<MAC>()?;
         hmac::verify(&self.inbound, body, mac).ok()?;
-        let (&[_, attempt, stamp @ ..], noise) = body.split_first_chunk::<HEAD>()?;
-        Some(Handshake { kind, stamp: u64::from_be_bytes(stamp), attempt, noise: noise.into() })
+        let (&[_, attempt], rest) = body.split_first_chunk()?;
+        let ((&stamp, rest), word) = (rest.split_first_chunk()?, u64::from_be_bytes);
+        let (&heard, noise) = rest.split_first_chunk()?;
+        Some((Handshake { kind, stamp: word(stamp), attempt, noise: noise.into() }, word(heard)))
     }
 }

@@ -48,8 +48,7 @@ pub(crate) struct Shared {
     pub run: u32,
     pub has_aes: bool,
     pub life: Span,
-    /// The stamp of this node's next call is at least this.
-    pub next_stamp: u64,
+    pub wall_us: u64,
     pub outgoing: Vec<Outgoing>,
     pub handshakes: u64,
 }
@@ -135,8 +134,12 @@ impl Peer {
     }
 
     fn send(&self, pairing: &Pairing, message: &Handshake, shared: &mut Shared) {
-        let bytes = pairing.macs.write(message);
-        shared.outgoing.push(Outgoing { dest: self.node, attempt: message.attempt, bytes });
+        let bytes = self.door.iter().map(|door| door.write(pairing, message));
+        shared.outgoing.extend(bytes.map(|bytes| Outgoing {
+            dest: self.node,
+            attempt: message.attempt,
+            bytes,
+        }));
     }
 
     fn terms(&mut self, shared: &Shared) -> Terms {
@@ -152,15 +155,14 @@ impl Peer {
                 return Some(task);
             }
         }
-        self.call.take_if(|_| now >= self.called + CALL_LIFE);
+        self.call.take_if(|_| now >= self.called + CALL_LIFE || door.is_call_outdated());
         self.wanted?;
         let Some(mut call) = self.call.take() else {
             if now < self.next_call(round_trip) {
                 return None;
             }
-            let (stamp, terms) = (shared.next_stamp, self.terms(shared));
-            (self.called, shared.next_stamp) = (now, stamp + 1);
-            door.await_answer(stamp);
+            let (stamp, terms) = (door.begin_call(shared.wall_us), self.terms(shared));
+            self.called = now;
             return Some(Task::Call { stamp, pairings: door.pairings.clone(), terms });
         };
         if now >= call.next_attempt {
