@@ -457,3 +457,63 @@ fn a_new_node_is_sealed_by_its_file_until_the_policy_says_what_the_ranges_are() 
     assert_eq!(ranges(&Settings::new(desk.config("hub"), None).in_force), ["10.44.0.0/24"]);
     assert_eq!(ranges(&Settings::new(desk.config("hub"), plan.policy).in_force), ["10.45.0.0/24"]);
 }
+
+/// Two nodes with keys, and these lines under `[policy]`.
+fn keyed_pair(policy: &str) -> String {
+    let node = |id: u8| {
+        let key = PrivateKey::new([id; 32]).public;
+        format!("[[node]]\nname = 'n{id}'\npublic_key = '{key}'\nendpoint = '192.0.2.{id}'\n")
+    };
+    let tunnel = "[[tunnel]]\na = 'n1'\nb = 'n2'\n";
+    format!("networks = ['10.126.0.0/16']\n[policy]\nkey = 'a'\n{policy}\n{}{}{tunnel}", node(1), node(2))
+}
+
+#[test]
+fn sealing_goes_into_the_policy_and_the_files_and_ends_only_by_the_operators_word() {
+    let desk = Desk::new();
+    let seals = |lines| [desk.policy(&keyed_pair(lines)).sealed, desk.config("n1").sealed];
+    assert_eq!([seals("sealed = true"), seals("")], [[true; 2]; 2]);
+    fs::remove_dir_all(desk.path("out")).unwrap();
+    assert_eq!(seals(""), [true; 2]);
+    fs::remove_file(desk.path("fleet.toml.ids")).unwrap();
+    assert_eq!(seals(""), [true; 2]);
+    let (file, sealed) = (desk.config("n1"), desk.policy(&keyed_pair("")));
+    assert_eq!([seals("sealed = false"), seals("")], [[false; 2]; 2]);
+    let plain = desk.policy(&keyed_pair(""));
+    assert!(Settings::new(file, Some(plain)).in_force.sealed);
+    assert!(Settings::new(desk.config("n1"), Some(sealed)).in_force.sealed);
+}
+
+#[test]
+fn an_inventory_or_a_file_that_could_not_seal_is_refused_with_the_remedy() {
+    let sealed = keyed_pair("sealed = true");
+    for (inventory, words) in [
+        (keyed_pair("sealed = true\nformat = 1"), "set format = 2 or sealed = false"),
+        (format!("{sealed}[[node]]\nname = 'n3'\n"), "`n3` has no `public_key`"),
+        (format!("config.sealed = false\n{sealed}"), "write it under [policy]"),
+    ] {
+        let error = Desk::new().write(&inventory).err().unwrap();
+        assert!(error.contains(words), "{error}");
+    }
+    let error = Config::parse("neap.toml".as_ref(), "name = 'a'\nid = 1\nsealed = true").unwrap_err();
+    assert!(error.to_string().contains("sealed needs `private_key_file`"), "{error}");
+}
+
+#[test]
+fn in_a_directory_two_nodes_with_keys_may_be_joined_by_an_interface() {
+    let (pair, uncallable) = (keyed_pair(""), keyed_pair("").replace("endpoint", "# endpoint"));
+    for (inventory, interface) in [
+        (format!("{pair}interface = 'gre1'"), Some("gre1")),
+        (format!("interface = 'wg{{id}}'\n{uncallable}"), Some("wg2")),
+        (format!("interface = 'wg{{id}}'\n{pair}"), None),
+    ] {
+        let desk = Desk::new();
+        let policy = desk.policy(&inventory);
+        let in_force = Settings::new(desk.config("n1"), Some(policy)).in_force;
+        assert_eq!(
+            Vec::from_iter(in_force.peers.iter().map(|it| it.interface().map(String::as_str))),
+            [interface]
+        );
+    }
+    assert!(Desk::new().write(&uncallable).err().unwrap().contains("cannot call each other"));
+}

@@ -100,7 +100,7 @@ impl Peer {
         if self.door.take_if(|it| !it.fits(self.node, trust)).is_some() {
             (self.call, self.answer) = (None, None);
         }
-        // The other end may not know yet that it will lose the session.
+        // The other end may be sealing with that session, even if this one is not, and may not know yet that it will end.
         if self.sessions.follow(now, self.node, trust) {
             self.want(now);
         }

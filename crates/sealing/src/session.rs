@@ -112,19 +112,21 @@ impl Sessions {
         ids.find(|&id| self.0.iter().all(|it| it.opening.session != id)).expect("there are few sessions")
     }
 
-    /// Ends those whose keys are no longer trusted, at once or after a grace. Says whether the current one is in its grace.
+    /// Ends those whose keys are no longer trusted, at once or after a grace. Says whether any grace has begun.
     pub fn follow(&mut self, now: Time, node: NodeId, trust: &impl Trust) -> bool {
         self.0.retain(|it| !trust.is_revoked(node, &it.keys[1]));
         let listed = if self.is_empty() { Vec::new() } else { trust.keys_of(node) };
         let is_withdrawn = |Session { keys: [ours, theirs], .. }: &Session| {
             !listed.contains(theirs) || trust.own_keys().iter().all(|it| it.public != *ours)
         };
+        let mut has_begun = false;
         for session in self.0.iter_mut().filter(|it| is_withdrawn(it)) {
+            has_begun |= now + GRACE * 2 < session.opens_until;
             session.ageing_from = session.ageing_from.min(now);
             session.seals_until = session.seals_until.min(now + GRACE);
             session.opens_until = session.opens_until.min(now + GRACE * 2);
         }
-        self.current(now).is_some_and(is_withdrawn)
+        has_begun
     }
 
     /// When the [entry](Self::entry) next changes by itself.

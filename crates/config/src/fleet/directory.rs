@@ -81,7 +81,10 @@ impl Inventory {
         let mut tunnel = table([("name", name.map(Value::from)), ("bandwidth", ends[0].bandwidth.cloned())]);
         for (side, near, far) in [("a", 0, 1), ("b", 1, 0)] {
             let endpoint = ends[near].endpoints[0].map(|it| self.with_port(it, nodes[near]).into_inner());
-            let is_unusual = ends[far].interface.is_some() || self.usual_interface_to(nodes[near]).is_none();
+            // Between two nodes with keys, only a name tells the reader that the tunnel is an interface.
+            let is_unusual = ends[far].interface.is_some()
+                || nodes.iter().all(|it| it.node.public_key.is_some())
+                || self.usual_interface_to(nodes[near]).is_none();
             let interface = is_unusual.then(|| self.interface([nodes[far], nodes[near]], name, ends[far]));
             let bind = ends[near].bind.map(|it| it.get_ref().clone());
             let texts = [("endpoint", endpoint), ("interface", interface.flatten()), ("bind", bind)];

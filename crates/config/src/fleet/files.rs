@@ -175,7 +175,7 @@ impl Inventory {
         called.map_or_else(|| endpoint.clone(), |called| Text::new(endpoint.span(), called.to_string()))
     }
 
-    /// Two nodes that both have keys are joined by Neap itself, and any others by an interface.
+    /// The `[[peer]]` table of a tunnel's near end.
     fn peer(
         &self,
         [near, far]: [&Member<'_>; 2],
@@ -183,7 +183,7 @@ impl Inventory {
         end: &End<'_>,
     ) -> Result<Table, String> {
         let suffix = name.map(|name| format!("-{name}")).unwrap_or_default();
-        if let (Some(_), Some(key)) = (&near.node.public_key, &far.node.public_key) {
+        if let Some(key) = far.node.public_key.as_ref().filter(|_| end.is_encrypted) {
             let endpoint = end.endpoints[1].or(far.node.endpoint.as_ref());
             if endpoint.or(end.endpoints[0]).or(near.node.endpoint.as_ref()).is_none() {
                 return Err(format!(

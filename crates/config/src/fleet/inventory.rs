@@ -63,9 +63,9 @@ impl Source<'_> {
         self.classes(&class, Some(&tenants))?;
         let signing = inventory.policy.as_ref().map(|it| self.signing(it, ids, last)).transpose()?;
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
-        let mut members = self.members(&inventory, ids)?;
-        self.connect(&inventory, &mut members)?;
         let has_directory = signing.as_ref().is_some_and(|it| it.format == Format::Directory);
+        let mut members = self.members(&inventory, has_directory, ids)?;
+        self.connect(&inventory, has_directory, &mut members)?;
         self.check_tags(&inventory, has_directory)?;
         let files = if signing.is_some() { files() } else { BTreeMap::new() };
         let mut revoked_keys = BTreeSet::new();

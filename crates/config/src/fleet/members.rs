@@ -19,6 +19,8 @@ const MAX_MESH: usize = 256;
 pub struct End<'a> {
     pub bandwidth: Option<&'a Value>,
     pub interface: Option<&'a str>,
+    /// Neap makes the tunnel itself. Any other is an interface.
+    pub is_encrypted: bool,
     /// Where this end is called, and where the far one is, if not at the nodes' own endpoints.
     pub endpoints: [Option<&'a Text>; 2],
     pub bind: Option<&'a Text>,
@@ -76,6 +78,7 @@ impl Source<'_> {
     pub(super) fn members<'a>(
         &self,
         inventory: &'a Inventory,
+        has_directory: bool,
         ids: &mut Ids,
     ) -> Result<Vec<Member<'a>>, Error> {
         let sites = self.index("site", inventory.site.iter().map(|site| &site.name))?;
@@ -145,18 +148,19 @@ impl Source<'_> {
                 self.check("tunnel.bandwidth", bandwidth, crate::values::bandwidth)?;
             }
             let Tunnel { a_endpoint, b_endpoint, a_bind, b_bind, .. } = tunnel;
-            let is_encrypted = [a, b].iter().all(|&end| members[end].node.public_key.is_some());
-            if let Some(text) =
-                [a_endpoint, b_endpoint, a_bind, b_bind].into_iter().flatten().find(|_| !is_encrypted)
-            {
+            let (ends, door) = (
+                [&members[a], &members[b]],
+                [a_endpoint, b_endpoint, a_bind, b_bind].into_iter().flatten().next(),
+            );
+            let is_encrypted = !(has_directory && tunnel.interface.is_some())
+                && inventory.encrypts(ends, has_directory && door.is_none());
+            if let Some(text) = door.filter(|_| !is_encrypted) {
                 return self.check("tunnel", text, |_| {
-                    Err("is for an encrypted tunnel; give both nodes a `public_key`".into())
+                    Err("is for an encrypted tunnel; give both nodes a `public_key`, and the tunnel no `interface`".into())
                 });
             }
             self.check("tunnel", &tunnel.a, |_| match is_encrypted && tunnel.interface.is_some() {
-                true => {
-                    Err("and its neighbour have keys, so Neap makes the tunnel; remove `interface`".into())
-                }
+                true => Err("and its neighbour have keys, so Neap makes the tunnel; remove `interface`, or use a policy of the second format".into()),
                 false => Ok(()),
             })?;
             for (near, far, endpoints, bind) in
@@ -165,6 +169,7 @@ impl Source<'_> {
                 let end = End {
                     bandwidth: tunnel.bandwidth.as_ref().map(Spanned::get_ref),
                     interface: tunnel.interface.as_deref(),
+                    is_encrypted,
                     endpoints: endpoints.map(Option::as_ref),
                     bind: bind.as_ref(),
                 };
@@ -175,7 +180,12 @@ impl Source<'_> {
     }
 
     /// Adds the tunnels inside each site that is a mesh.
-    pub(super) fn connect(&self, inventory: &Inventory, members: &mut [Member<'_>]) -> Result<(), Error> {
+    pub(super) fn connect(
+        &self,
+        inventory: &Inventory,
+        has_directory: bool,
+        members: &mut [Member<'_>],
+    ) -> Result<(), Error> {
         let mut by_site = vec![Vec::new(); inventory.site.len()];
         for (position, member) in members.iter().enumerate() {
             member.site.into_iter().for_each(|site| by_site[site].push(position));
@@ -187,11 +197,22 @@ impl Source<'_> {
             })?;
             for &near in &mesh {
                 for &far in mesh.iter().filter(|&&far| far != near) {
-                    members[near].peers.entry((far, None)).or_default();
+                    let is_encrypted = inventory.encrypts([&members[near], &members[far]], has_directory);
+                    members[near].peers.entry((far, None)).or_insert(End { is_encrypted, ..End::default() });
                 }
             }
         }
         Ok(())
+    }
+}
+
+impl Inventory {
+    /// Neap joins two nodes that have keys. But in a directory keys also serve for sealing. So if the inventory says how
+    /// interfaces are named, two nodes that cannot call each other `may_use_one`.
+    fn encrypts(&self, ends: [&Member<'_>; 2], may_use_one: bool) -> bool {
+        let uses_one =
+            may_use_one && self.interface.is_some() && ends.iter().all(|it| it.node.endpoint.is_none());
+        ends.iter().all(|it| it.node.public_key.is_some()) && !uses_one
     }
 }
 

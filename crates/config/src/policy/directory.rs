@@ -1,7 +1,7 @@
 //! The directory in a policy of the second format: where each node is, which keys it has, and the fleet's tunnels.
 //!
-//! Each tunnel stands once, with the node that has the lower id. It is encrypted if both its ends have keys, and is an
-//! interface otherwise. Most tunnels have nothing of their own to say, and take only an id in the text.
+//! Each tunnel stands once, with the node that has the lower id. It is an interface if it names one, or if an end
+//! has no key, and is encrypted otherwise. Most tunnels have nothing of their own to say, and take only an id in the text.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -128,17 +128,18 @@ impl Directory {
         let [here, there] = [near, 1 - near].map(|end| &self.places[&tunnel.ends[end]]);
         let named = |stem: &str| name.as_ref().map_or(stem.into(), |name| format!("{stem}-{name}"));
         let door = &doors[1 - near];
-        let (name, kind) = match there.keys.first().filter(|_| !here.keys.is_empty()) {
-            Some(&key) => {
-                let endpoint = door.endpoint.as_ref().or(there.door.endpoint.as_ref()).cloned();
-                let (next_key, bind) = (there.keys.get(1).copied(), binds[near].clone());
-                (named(far_name), PeerKind::Encrypted { key, next_key, endpoint, bind })
-            }
-            None => {
-                let interface = door.interface.clone().or(there.door.interface.as_deref().map(named))?;
-                (interface.clone(), PeerKind::Interface(interface))
-            }
-        };
+        let (name, kind) =
+            match there.keys.first().filter(|_| !here.keys.is_empty() && door.interface.is_none()) {
+                Some(&key) => {
+                    let endpoint = door.endpoint.as_ref().or(there.door.endpoint.as_ref()).cloned();
+                    let (next_key, bind) = (there.keys.get(1).copied(), binds[near].clone());
+                    (named(far_name), PeerKind::Encrypted { key, next_key, endpoint, bind })
+                }
+                None => {
+                    let interface = door.interface.clone().or(there.door.interface.as_deref().map(named))?;
+                    (interface.clone(), PeerKind::Interface(interface))
+                }
+            };
         Some(PeerConfig { name, kind, bandwidth: *bandwidth })
     }
 }

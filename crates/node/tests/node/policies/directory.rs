@@ -1,5 +1,7 @@
 //! Fleets whose nodes run by the files that `neap fleet` writes, and get their tunnels from the policy.
 
+mod sealed;
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs;
