@@ -1,6 +1,5 @@
 //! Keyrings for tests and benchmarks that have no whole nodes. Their keys are no secret.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use neap_core::{NodeId, Span, Time};
@@ -32,18 +31,22 @@ impl Trust for ById {
     }
 }
 
+/// A node that requires sealing, knows the keys of the `others`, and has no session yet.
+pub fn start(now: Time, node: NodeId, others: &[NodeId]) -> (Exchange, impl Trust + use<>, Arc<Keyring>) {
+    let (mut exchange, trust) = (Exchange::new(node, node.0.into(), || {}), ById([key(node)]));
+    exchange.follow(now, &trust, others.iter().copied().collect(), Span::secs(120));
+    exchange.set_needs(Needs { own: Need::Required, ..Needs::default() });
+    let keyring = exchange.take_keyring().expect("the first is new");
+    (exchange, trust, keyring)
+}
+
 /// The keyrings of nodes that require sealing, and that each have a session with all the others.
 pub fn keyrings(nodes: &[NodeId]) -> Vec<Arc<Keyring>> {
-    let (now, listed) = (Time(1), BTreeSet::from_iter(nodes.iter().copied()));
-    let start = |&node: &NodeId| {
-        let (mut exchange, trust) = (Exchange::new(node, node.0.into(), || {}), ById([key(node)]));
-        exchange.follow(now, &trust, listed.clone(), Span::secs(120));
-        exchange.set_needs(Needs { own: Need::Required, ..Needs::default() });
-        let keyring = exchange.take_keyring().expect("the first is new");
+    let now = Time(1);
+    let mut all = Vec::from_iter(nodes.iter().map(|&node| start(now, node, nodes)));
+    for (&node, (_, _, keyring)) in nodes.iter().zip(&all) {
         nodes.iter().filter(|&&it| it > node).for_each(|&it| _ = keyring.sender(it));
-        (exchange, trust, keyring)
-    };
-    let mut all = Vec::from_iter(nodes.iter().map(start));
+    }
     let mut is_busy = true;
     while std::mem::take(&mut is_busy) {
         for (place, &from) in nodes.iter().enumerate() {

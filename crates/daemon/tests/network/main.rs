@@ -10,6 +10,7 @@ mod pacing;
 mod paths;
 mod providers;
 mod rotation;
+mod sealing;
 mod slow_host;
 mod underlay;
 mod whole;

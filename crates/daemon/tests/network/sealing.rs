@@ -1,0 +1,66 @@
+//! A fleet that seals from end to end. `crates/node` tests what a relay and a change of policy can do in virtual time.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+
+use crate::world::World;
+
+/// The first tunnel is Neap's own, and the second an interface, which shows all that the relay can see.
+#[test]
+fn a_relay_sees_no_payload_and_either_end_restarts_without_loss_and_returns_with_an_empty_disk() {
+    let mut world = World::new(3, &[]);
+    world.wire(1, 2);
+    world.plug(2, 3);
+    let [key, file, out, policy] =
+        ["key", "inventory", "out", "out/fleet.policy"].map(|kind| world.path(0, kind));
+    world.neap(1, &format!("keygen --signing {key:?}"));
+    let mut inventory = format!(
+        "networks = ['10.9.0.0/24', 'fd00:9::/64']\npolicy = {{ key = {key:?}, sealed = true }}\n\
+         tunnel = [{{ a = 'node1', b = 'node2' }}, {{ a = 'node2', b = 'node3', interface = 'to{{id}}' }}]\n"
+    );
+    for (node, lines) in [(1, ""), (2, "endpoint = '192.168.12.2'"), (3, "")] {
+        let [socket, state, key] = ["sock", "state", "key"].map(|kind| world.path(node, kind));
+        inventory += &format!(
+            "[[node]]\nname = 'node{node}'\npublic_key = '{}'\n{lines}\nconfig.control_socket = {socket:?}\n\
+             config.state_dir = {state:?}\nconfig.private_key_file = {key:?}\n",
+            world.key(node)
+        );
+    }
+    fs::write(&file, inventory).unwrap();
+    world.neap(1, &format!("fleet {file:?} --out {out:?}"));
+    for node in 1..=3 {
+        fs::copy(out.join(format!("node{node}.toml")), world.path(node, "toml")).unwrap();
+        world.start(node);
+        world.until("it answers", || world.status(node).is_some());
+    }
+    assert!(world.neap(1, "status").contains("Nothing can be sealed"));
+    assert!(world.neap(2, &format!("apply {policy:?}")).contains("seals from end to end"));
+    world.converge();
+
+    // The pings are full of one byte, which is looked for in the middle of each large datagram.
+    let (large, pattern) = ("iifname to2 udp length 500-700", "@th,2400,64 0x5a5a5a5a5a5a5a5a");
+    world.firewall(3, "input", &format!("{large} counter; {large} {pattern} counter"));
+    world.run(1, "ping -c5 -i0.05 -W10 -s500 -p5a 10.9.0.3");
+    assert!(matches!(world.counted(3)[..], [5.., 0]), "{:?}", world.counted(3));
+    assert!(world.neap(1, "status").contains("sealed; sessions: 1"));
+    assert!(world.neap(1, "why node3").contains("sealed from end to end, with a key"));
+
+    for node in [3, 1] {
+        let (log, delivered) = (world.path(node, "pings"), world.counters(4 - node).delivered);
+        let pings = world.spawn(1, &format!("exec ping -q -c100 -i0.02 -W10 10.9.0.3 >{log:?}"));
+        world.until("they flow", || world.counters(4 - node).delivered > delivered + 5);
+        world.signal(node, Signal::SIGTERM);
+        assert!(world.reap(node));
+        world.start(node);
+        world.until("they end", || world.read(node, "pings").contains("transmitted"));
+        assert!(world.read(node, "pings").contains(" 100 received, 0%"), "{}", world.read(node, "pings"));
+        drop(pings);
+    }
+    for node in [3, 1] {
+        world.crash(node);
+        fs::remove_dir_all(world.path(node, "state")).unwrap();
+        world.start(node);
+        world.until("a ping is answered", || world.attempt(1, "ping -c1 -W1 fd00:9::3").is_ok());
+    }
+}
