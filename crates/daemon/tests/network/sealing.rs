@@ -1,5 +1,6 @@
 //! A fleet that seals from end to end. `crates/node` tests what a relay and a change of policy can do in virtual time.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use nix::sys::signal::Signal;
@@ -42,21 +43,28 @@ fn a_relay_sees_no_payload_and_either_end_restarts_without_loss_and_returns_with
     let (large, pattern) = ("iifname to2 udp length 500-700", "@th,2400,64 0x5a5a5a5a5a5a5a5a");
     world.firewall(3, "input", &format!("{large} counter; {large} {pattern} counter"));
     world.run(1, "ping -c5 -i0.05 -W10 -s500 -p5a 10.9.0.3");
-    assert!(matches!(world.counted(3)[..], [5.., 0]), "{:?}", world.counted(3));
+    assert!(matches!(world.counted(3)[..], [all, 0] if all >= 5), "{:?}", world.counted(3));
     assert!(world.neap(1, "status").contains("sealed; sessions: 1"));
     assert!(world.neap(1, "why node3").contains("sealed from end to end, with a key"));
 
+    let log = world.path(1, "pings");
+    let pings = world.spawn(1, &format!("exec stdbuf -oL ping -i0.02 10.9.0.3 >{log:?}"));
+    let answered = |world: &World| -> BTreeSet<usize> {
+        let (text, number) = (world.read(1, "pings"), |it: &str| it.split_once(" ttl")?.0.parse().ok());
+        text.split("icmp_seq=").filter_map(number).collect()
+    };
+    world.until("they flow", || !answered(&world).is_empty());
     for node in [3, 1] {
-        let (log, delivered) = (world.path(node, "pings"), world.counters(4 - node).delivered);
-        let pings = world.spawn(1, &format!("exec ping -q -c100 -i0.02 -W10 10.9.0.3 >{log:?}"));
-        world.until("they flow", || world.counters(4 - node).delivered > delivered + 5);
         world.signal(node, Signal::SIGTERM);
         assert!(world.reap(node));
         world.start(node);
-        world.until("they end", || world.read(node, "pings").contains("transmitted"));
-        assert!(world.read(node, "pings").contains(" 100 received, 0%"), "{}", world.read(node, "pings"));
-        drop(pings);
+        let before = answered(&world).len();
+        world.until("they flow again", || answered(&world).len() > before + 20);
     }
+    let last = *answered(&world).last().unwrap();
+    world.until("none is missing", || answered(&world).range(..=last).count() == last);
+    drop(pings);
+
     for node in [3, 1] {
         world.crash(node);
         fs::remove_dir_all(world.path(node, "state")).unwrap();
