@@ -4,6 +4,7 @@ mod changes;
 mod classes;
 mod config;
 mod directed;
+mod discover;
 pub mod disk;
 mod exit_check;
 pub mod fleet;

@@ -409,6 +409,36 @@ fn slips_in_seeds_and_tags_are_named() {
 }
 
 #[test]
+fn discover_reaches_the_policy_as_people_write_it_and_its_slips_are_named() {
+    let with = |lines: &str| Desk::new().write(&format!("{}[discover]\n{lines}", chain(2)));
+    for (lines, gain_us, most) in
+        [("", 2500, 64), ("least_gain = ' 1.5 ms'\nmost = 0", 1500, 0), ("least_gain = '700us'", 700, 64)]
+    {
+        let rules = with(lines).unwrap().policy.unwrap().discover.unwrap();
+        assert_eq!((rules.least_gain.0, rules.most), (gain_us, most));
+    }
+    for (lines, problem) in [
+        ("least_gain = 2.5", "with its unit"),
+        ("least_gain = '2,5'", "with its unit"),
+        ("least_gain = '2.5m'", "out of range"),
+        ("least_gain = '-3ms'", "out of range"),
+        ("most = 5000", "use 0 to 1024"),
+        ("gain = '1ms'", "`least_gain`"),
+    ] {
+        let error = with(lines).err().unwrap();
+        assert!(error.contains(problem), "{error}");
+    }
+    let old = chain(2).replace("[policy]", "[discover]\n[policy]\nformat = 1");
+    assert!(Desk::new().write(&old).err().unwrap().contains("add format = 2"));
+
+    let sited = chain(3).replace("name = 'n1'", "name = 'n1'\nsite = 's'");
+    let sited = sited.replace("name = 'n2'", "name = 'n2'\nsite = 's'\ndiscover = true");
+    let policy = Desk::new().policy(&(sited + "[[site]]\nname = 's'\ndiscover = false"));
+    let places = policy.directory.unwrap().places;
+    assert_eq!(Vec::from_iter(places.values().map(|it| it.discover)), [false, true, true]);
+}
+
+#[test]
 fn the_last_releases_fleet_keeps_its_files_and_its_format_until_it_asks() {
     let (desk, released) = (Desk::new(), Path::new("../daemon/tests/released/d18e2f61"));
     fs::create_dir(desk.path("out")).unwrap();

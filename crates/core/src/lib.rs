@@ -44,6 +44,7 @@ pub use types::meter::{
     Arrival, Bursts, Count, Ended, Flow, HIGH_SHARE, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender,
     Unyielding, Waited,
 };
+pub use types::own_doing::OwnDoing;
 pub use types::record::{Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, PrefixDigest, Record, Roles};
 #[cfg(feature = "rivals")]
 pub use types::rivals::CostRule;

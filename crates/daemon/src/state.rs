@@ -286,6 +286,7 @@ mod tests {
                 drained_peers: ["wg1".to_owned()].into(),
                 paths: [("lon".into(), path)].into(),
                 peers: [("wg1".into(), peer)].into(),
+                found: [].into(),
             },
         };
         let host = HostSection {

@@ -3,7 +3,7 @@
 //! A network that is scaled down is slow to send each packet, and real hosts take time. Neither is routing's doing.
 //! For each packet the four parts add up to its excess, and so do their means, but not their percentiles.
 
-use neap_scenario::{Hop, Nanos, Scenario};
+use neap_scenario::{Hop, Nanos, Scenario, TunnelIx};
 use serde::Serialize;
 
 use crate::ideal::Ideal;
@@ -41,6 +41,13 @@ impl<'a> Causes<'a> {
             shortest: Ideal::with_kinds(scenario, |_| 0.into()),
             parts: ByCause { path, sending, queues, hosts },
             timeline,
+        }
+    }
+
+    /// As [`Judge::tunnel_found`](crate::Judge::tunnel_found).
+    pub fn tunnel_found(&mut self, at: Nanos, tunnel: TunnelIx, is_open: bool) {
+        if self.timeline.set_open(at, tunnel, is_open) {
+            [&mut self.ideal, &mut self.shortest].into_iter().for_each(|it| it.forget_from(at));
         }
     }
 

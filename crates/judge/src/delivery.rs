@@ -22,6 +22,15 @@ const MILLIBITS: f64 = 1e3;
 /// Delays that are spread count as so many, evenly apart.
 const SPREAD_PARTS: u64 = 10;
 
+/// The parts of a sample whose delays lie evenly within `spread` of their mean, each with its delay.
+pub fn parts(sample: &Sample, spread: Nanos) -> impl Iterator<Item = (Sample, Nanos)> {
+    let count = if spread > 0 { SPREAD_PARTS } else { 1 };
+    let part = Sample { span: sample.span / count, ..*sample };
+    (0..count).filter_map(move |index| {
+        Some((part, (part.delay? + spread * (2 * index + 1) / count).saturating_sub(spread)))
+    })
+}
+
 pub struct Delivery {
     mode: Mode,
     step: Nanos,
@@ -78,11 +87,7 @@ impl Delivery {
             }
         }
 
-        let Some(mean) = sample.delay else { return };
-        let parts = if spread > 0 { SPREAD_PARTS } else { 1 };
-        let part = &Sample { span: sample.span / parts, ..*sample };
-        for delay in (0..parts).map(|index| (mean + spread * (2 * index + 1) / parts).saturating_sub(spread))
-        {
+        for (ref part, delay) in parts(sample, spread) {
             record(
                 &mut self.by_step[(sample.at / self.step) as usize],
                 part,

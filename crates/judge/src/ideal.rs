@@ -28,6 +28,8 @@ impl Best {
 
 pub struct Ideal<'a> {
     kinds: Vec<SameKind<'a>>,
+    /// Every possible tunnel counts as open.
+    is_over_possible: bool,
     /// The latest first.
     phases: VecDeque<(Range<Nanos>, Vec<Best>)>,
 }
@@ -45,6 +47,15 @@ impl<'a> Ideal<'a> {
         Self::with_kinds(timeline.scenario, |flow| timeline.kind(flow))
     }
 
+    pub fn over_possible(timeline: &Timeline<'a>) -> Self {
+        Self { is_over_possible: true, ..Self::new(timeline) }
+    }
+
+    /// Forgets the answers from this time on, at which a tunnel was opened or closed.
+    pub fn forget_from(&mut self, at: Nanos) {
+        self.phases.iter_mut().for_each(|phase| phase.0.end = phase.0.end.min(at));
+    }
+
     pub fn with_kinds(scenario: &'a Scenario, kind: impl Fn(FlowIx) -> PacketKind) -> Self {
         // Ports make no difference unless one is ever blocked.
         let blocked =
@@ -59,20 +70,22 @@ impl<'a> Ideal<'a> {
             delays: Distances::new(scenario),
             losses: Distances::new(scenario),
         };
-        Self { kinds: by_kind.into_iter().map(same_kind).collect(), phases: VecDeque::new() }
+        Self {
+            kinds: by_kind.into_iter().map(same_kind).collect(),
+            is_over_possible: false,
+            phases: VecDeque::new(),
+        }
     }
 
     /// `None` if the flow's ends are not alive and connected.
     pub fn best(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos) -> Option<Best> {
         let kept = self.phases.iter().position(|phase| phase.0.contains(&at)).unwrap_or_else(|| {
-            let phase = timeline.phase(at);
-            let from = phase.checked_sub(1).map_or(0, |last| timeline.instants[last]);
-            let until = timeline.instants.get(phase).copied().unwrap_or(Nanos::MAX);
-            let network = Network::at(timeline.scenario, at);
+            let is_open = |tunnel| self.is_over_possible || timeline.is_open(tunnel, at);
+            let network = Network::at(timeline.scenario, at).with_open(is_open);
             let mut answers = vec![Best { delay_units: INFINITE, loss: 0.0 }; timeline.scenario.flows.len()];
             self.kinds.iter_mut().for_each(|kind| kind.solve(&network, &mut answers));
             self.phases.retain(|phase| phase.0.end > at.saturating_sub(KEPT));
-            self.phases.push_front((from..until, answers));
+            self.phases.push_front((timeline.unchanged_around(at), answers));
             0
         });
         Some(self.phases[kept].1[flow]).filter(|best| best.delay_units != INFINITE)

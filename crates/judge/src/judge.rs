@@ -3,18 +3,19 @@
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
-use neap_scenario::{DirIx, FlowIx, FlowKind, Hop, Nanos, NodeIx, SECOND, Scenario, to_seconds};
+use neap_scenario::{DirIx, FlowIx, FlowKind, Hop, Nanos, NodeIx, SECOND, Scenario, TunnelIx, to_seconds};
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
 use crate::cover::{Carrier, Cover};
-use crate::delivery::Delivery;
+use crate::delivery::{Delivery, parts};
 use crate::excuse::Record;
 use crate::flaps::Flaps;
 use crate::ideal::Ideal;
 use crate::load::Loads;
 use crate::locality::Locality;
 use crate::paths::{Bounds, Search};
+use crate::period::Period;
 use crate::report::{self, LastMinute, Overall, Series, Severe, SomeFlows};
 use crate::restart::Restarts;
 use crate::room::{Fullness, Room};
@@ -38,6 +39,8 @@ pub struct Judge<'a> {
     setup: Setup,
     timeline: Timeline<'a>,
     ideal: Ideal<'a>,
+    /// If there are possible tunnels: the best paths with all of them, and the last minute's excess over those.
+    over_possible: Option<(Ideal<'a>, Period)>,
     delivery: Delivery,
     loads: Loads,
     bounds: Bounds<'a>,
@@ -80,6 +83,9 @@ impl<'a> Judge<'a> {
         Self {
             scenario,
             ideal: Ideal::new(&timeline),
+            over_possible: scenario
+                .discover
+                .map(|_| (Ideal::over_possible(&timeline), Period::new(timeline.last_minute()))),
             delivery: Delivery::new(&timeline, setup.mode),
             loads: Loads::new(&timeline),
             locality: Locality::new(&timeline, &bounds, setup.mode),
@@ -227,6 +233,12 @@ impl<'a> Judge<'a> {
             self.locality.add(&self.timeline, &sample, self.tracks[flow].paths.latest());
             if !bulk {
                 self.delivery.add(&sample, spread, best, &self.scenario.flows[flow]);
+                if let Some((ideal, period)) =
+                    self.over_possible.as_mut().filter(|it| it.1.during.contains(&at))
+                    && let Some(best) = ideal.best(&self.timeline, flow, at)
+                {
+                    parts(&sample, spread).for_each(|(part, delay)| period.add(&part, delay, best.delay()));
+                }
                 if self.setup.mode == Mode::Sim
                     && !self.scenario.flows[flow].protect
                     && delivered_bits < sent_bits * (1.0 - ROUNDING)
@@ -368,6 +380,14 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// The daemons opened or closed a possible tunnel. From then on it counts in the best paths, or does not, but it excuses
+    /// nothing. Calls must come in order of time for each tunnel.
+    pub fn tunnel_found(&mut self, at: Nanos, tunnel: TunnelIx, is_open: bool) {
+        if at < self.scenario.duration && self.timeline.set_open(at, tunnel, is_open) {
+            self.ideal.forget_from(at);
+        }
+    }
+
     /// The `host` stood still `during` this time, or the lab's shaper did if there is none. A stall of over 0.2 s is an
     /// event for the severe counts, and a shorter one is ignored. The same stall may be told of many times.
     pub fn stalled(&mut self, host: Option<NodeIx>, during: Range<Nanos>) {
@@ -500,7 +520,7 @@ impl<'a> Judge<'a> {
             scale: scenario.scale,
             duration_s: to_seconds(scenario.duration),
             nodes: scenario.nodes.len(),
-            tunnels: scenario.tunnels.len(),
+            tunnels: scenario.tunnels.iter().filter(|it| !it.is_possible).count(),
             flows: scenario.flows.len(),
             invalid: late.into_iter().collect(),
             promises: Vec::new(),
@@ -545,6 +565,7 @@ impl<'a> Judge<'a> {
             last_minute: LastMinute {
                 loss: losses.share(last_minute).unwrap_or(0.0),
                 excess_ms: self.delivery.last_minute.excess(),
+                excess_over_possible_ms: self.over_possible.map(|it| it.1.excess()),
                 ideal_p99_ms: placement::ideal_p99_ms(timeline, &self.bounds),
                 over_2x: slow_flows.over_2x,
                 over_2x_any: slow_flows.over_2x_any,
@@ -558,6 +579,7 @@ impl<'a> Judge<'a> {
                 .high
                 .as_ref()
                 .map(|it| SomeFlows { raw_loss: it.raw_loss(), excess_ms: it.excess() }),
+            found: found::report(timeline),
             false_down_examples: self.false_downs.examples,
             sim: None,
             run: None,

@@ -13,6 +13,7 @@ mod delivery;
 mod distances;
 mod excuse;
 mod flaps;
+mod found;
 mod growth;
 mod ideal;
 mod judge;

@@ -66,6 +66,9 @@ pub struct Report {
     /// The flows of high priority, from 30 s on. `None` if the scenario has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub high: Option<SomeFlows>,
+    /// `None` if the scenario has no possible tunnels.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub found: Option<Found>,
     /// The first few working tunnels that were declared dead.
     pub false_down_examples: Vec<String>,
 
@@ -177,6 +180,9 @@ pub struct SomeFlows {
 pub struct LastMinute {
     pub loss: f64,
     pub excess_ms: Excess,
+    /// Against the best path if all the possible tunnels were open. `None` if the scenario has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub excess_over_possible_ms: Option<Excess>,
     /// `None` if no steady flow could be placed.
     pub ideal_p99_ms: Option<f64>,
     pub over_2x: u64,
@@ -192,6 +198,19 @@ pub struct Excess {
     pub p50: f64,
     pub p99: f64,
     pub max: f64,
+}
+
+/// What has become of the possible tunnels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Found {
+    pub possible: usize,
+    /// At the end: in all, and at the node that has the most.
+    pub open: usize,
+    pub most_at_a_node: usize,
+    /// How often one was opened and closed, and when that last happened.
+    pub opened: usize,
+    pub closed: usize,
+    pub last_change_s: Option<f64>,
 }
 
 /// Figures over time. Entry `i` covers `step_s` seconds from `i * step_s`; null means nothing was measured.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::report::{Excess, Promise, Protected, Report, Severe, SomeFlows, Waits};
+use crate::report::{Excess, Found, Promise, Protected, Report, Severe, SomeFlows, Waits};
 use crate::{Mode, Verdict};
 
 /// With more faults than this, only the worst are listed.
@@ -116,6 +116,12 @@ impl fmt::Display for Report {
         if let Some(SomeFlows { raw_loss, excess_ms: Excess { mean, p99, .. } }) = self.high {
             let figures = format!("{:.4}% lost, excess {mean:.2} ms, p99 {p99:.2} ms", raw_loss * 100.0);
             writeln!(f, "  {:<21}{figures}", "high priority")?;
+        }
+        if let Some((found, excess)) = self.found.zip(self.last_minute.excess_over_possible_ms) {
+            let Found { open, possible, closed, .. } = found;
+            let last = found.last_change_s.map_or(String::new(), |s| format!(", last change at {s:.0} s"));
+            writeln!(f, "  {:<21}{open} of {possible} open, {closed} closed{last}", "found tunnels")?;
+            writeln!(f, "  {:<21}{excess} in the last minute", "over all possible")?;
         }
         let mut faults: Vec<_> = self.outage_s.faults.iter().collect();
         faults.sort_by(|x, y| y.outage.max.total_cmp(&x.outage.max));

@@ -23,14 +23,17 @@ pub struct Timeline<'a> {
     pub delays: Delays,
     /// The distinct times of the events.
     pub instants: Vec<Nanos>,
+    /// The distinct times at which the daemons opened or closed a tunnel. None of them is an event, so none excuses anything.
+    pub openings: Vec<Nanos>,
     /// The distinct times of the events and the drains.
     upsets: Vec<Nanos>,
     /// The distinct times at which topology or load changes, time 0 included.
     changes: Vec<Nanos>,
     nodes: Vec<NodeHistory>,
     tunnels: Vec<TunnelHistory>,
-    /// Whether any tunnel ever fails for some flow's packets while others pass.
-    fails_in_part: bool,
+    /// Whether a flow's ends may be connected although the nodes' labels differ: some tunnel fails for some packets while
+    /// others pass, or is found.
+    labels_are_partial: bool,
 }
 
 #[derive(Clone, Default)]
@@ -50,6 +53,8 @@ struct TunnelHistory {
     /// For each direction, when it stops and starts carrying packets, alternately.
     toggles: [Vec<Nanos>; 2],
     underlays: Vec<(Nanos, [Params; 2])>,
+    /// Of a possible tunnel: when it was opened and closed.
+    open: Vec<(Nanos, bool)>,
     /// By each of its ends.
     drained: [Vec<(Nanos, bool)>; 2],
 }
@@ -105,10 +110,11 @@ impl<'a> Timeline<'a> {
                 .fold(packet_bytes, usize::max),
             upsets: instants.clone(),
             instants,
+            openings: Vec::new(),
             changes,
             nodes: vec![NodeHistory::default(); scenario.nodes.len()],
             tunnels: vec![TunnelHistory::default(); scenario.tunnels.len()],
-            fails_in_part: false,
+            labels_are_partial: false,
         };
         timeline.replay();
         timeline
@@ -150,8 +156,9 @@ impl<'a> Timeline<'a> {
             }
             self.note_components(&network, largest, at);
         }
-        self.fails_in_part = (0..scenario.dirs())
-            .any(|dir| self.all_params(dir).any(|params| drops_most(params, params.worst_kind(largest))));
+        self.labels_are_partial = scenario.discover.is_some()
+            || (0..scenario.dirs())
+                .any(|dir| self.all_params(dir).any(|params| drops_most(params, params.worst_kind(largest))));
     }
 
     fn note_tunnel_event(&mut self, network: &Network, tunnel: TunnelIx, at: Nanos) {
@@ -201,6 +208,25 @@ impl<'a> Timeline<'a> {
         [upsets, &mut self.upsets, &mut self.changes].into_iter().for_each(|times| insert_once(times, at));
     }
 
+    /// The daemons opened or closed a possible tunnel. Calls must come in order of time for each. Says whether that is news.
+    pub fn set_open(&mut self, at: Nanos, tunnel: TunnelIx, is_open: bool) -> bool {
+        let is_news = self.is_open(tunnel, Nanos::MAX) != is_open;
+        if is_news {
+            self.tunnels[tunnel].open.push((at, is_open));
+            insert_once(&mut self.openings, at);
+        }
+        is_news
+    }
+
+    pub fn is_open(&self, tunnel: TunnelIx, time: Nanos) -> bool {
+        !self.scenario.tunnels[tunnel].is_possible
+            || in_force(&self.tunnels[tunnel].open, time) == Some(&true)
+    }
+
+    pub fn openings_of(&self, tunnel: TunnelIx) -> &[(Nanos, bool)] {
+        &self.tunnels[tunnel].open
+    }
+
     /// The size of a flow's packets on a tunnel.
     pub fn bytes(&self, flow: FlowIx) -> usize {
         self.scenario.flows[flow].tunnel_bytes(self.packet_bytes)
@@ -216,9 +242,18 @@ impl<'a> Timeline<'a> {
         spec.rate_bps * spec.packet_bytes.map_or(1.0, |inner| self.bytes(flow) as f64 / inner as f64)
     }
 
-    /// How many of the instants have passed at `time`. The network does not change within a phase.
+    /// How many of the instants have passed at `time`. No event falls within a phase.
     pub fn phase(&self, time: Nanos) -> usize {
         self.instants.partition_point(|&at| at <= time)
+    }
+
+    /// The time around `time` in which no tunnel is opened or closed either, as far as that is known yet.
+    pub fn unchanged_around(&self, time: Nanos) -> Range<Nanos> {
+        [&self.instants, &self.openings].into_iter().fold(0..Nanos::MAX, |phase, edges| {
+            let (passed, coming) = edges.split_at(edges.partition_point(|&at| at <= time));
+            passed.last().map_or(phase.start, |&at| at.max(phase.start))
+                ..coming.first().map_or(phase.end, |&at| at.min(phase.end))
+        })
     }
 
     /// The events from one time up to and including another.
@@ -324,12 +359,15 @@ impl<'a> Timeline<'a> {
         parts(&self.tunnels[dir / 2].upsets, during, |at| drops(self.params(dir, at)))
     }
 
-    /// Whether the tunnel and both its ends carried control packets without a break from one time through another.
+    /// Whether the tunnel was open, and it and both its ends carried control packets, without a break from one time through another.
     pub fn worked_throughout(&self, tunnel: TunnelIx, from: Nanos, through: Nanos) -> bool {
-        self.tunnels[tunnel].toggles.iter().all(|toggles| {
-            let passed = toggles.partition_point(|&at| at <= from);
-            passed.is_multiple_of(2) && toggles.get(passed).is_none_or(|&next| next > through)
-        })
+        let TunnelHistory { toggles, open, .. } = &self.tunnels[tunnel];
+        let stays_open = self.is_open(tunnel, from) && open.iter().all(|it| it.0 <= from || it.0 > through);
+        stays_open
+            && toggles.iter().all(|toggles| {
+                let passed = toggles.partition_point(|&at| at <= from);
+                passed.is_multiple_of(2) && toggles.get(passed).is_none_or(|&next| next > through)
+            })
     }
 
     /// The time that a packet takes to cross the empty direction, if it can be routed there.
@@ -352,7 +390,7 @@ impl<'a> Timeline<'a> {
     pub fn connected(&self, flow: FlowIx, time: Nanos) -> bool {
         let (from, to) = (self.scenario.flows[flow].from, self.scenario.flows[flow].to);
         self.joined(from, to, time)
-            || self.fails_in_part
+            || self.labels_are_partial
                 && self.is_running(to, time)
                 && self.reaches(from, to, self.kind(flow), time)
     }

@@ -9,6 +9,7 @@
 //! | `node` | the parts below, and the order of a turn |
 //! | `answers`, `drain` | the clients' requests that are under way; the node's drain |
 //! | `prefixes`, `records` | other nodes' prefixes, guards and conflicts; each route's last changes, and what goes to the history, `neap sla` and the change log |
+//! | `finding` | the finder of tunnels, its visits, and the peers that it adds |
 //! | `policy` | the spreading of the fleet's policy by tunnels and visits, and which neighbours it admits |
 //! | `restart` | the stages of this node's start and stop, and of other nodes' restarts |
 //! | `sealing` | the sessions with the other ends of the overlay, and which packets need one |
@@ -19,6 +20,7 @@
 mod answers;
 mod context;
 mod drain;
+mod finding;
 mod host;
 mod interface;
 mod key_work;

@@ -9,10 +9,12 @@ use neap_core::wire::Pause;
 use neap_core::{Event, LinkId, NodeId, Record, Router, Span, Time};
 use neap_host::Host;
 use neap_plane::{Envelope, RESTART_WAIT, Snapshot, Unsent};
+use neap_tunnel::VisitMessage;
 
 use crate::answers::{CensusClients, Errands, Test, View, Whys, tell};
 use crate::context::Context;
 use crate::drain::{Drains, Wish};
+use crate::finding::Finding;
 use crate::host::HostView;
 use crate::interface::{Asker, ClientId, HistoryQuery, Input, Now, Output, Start};
 use crate::key_work::Done;
@@ -43,6 +45,7 @@ pub struct Node {
     prefixes: Prefixes,
     policies: Policies,
     sealing: Sealing,
+    finding: Finding,
     drains: Drains,
     startup: Startup,
     shutdown: Shutdown,
@@ -95,6 +98,7 @@ impl Node {
                 seed,
                 handover.as_mut().map(|it| std::mem::take(&mut it.sealing)),
             ),
+            finding: Finding::new(now, &cx.config, &saved.peers.found),
             host: HostView::default(),
             drains: Drains::new(saved.drained),
             prefixes: Prefixes::new(now, &cx.config, &host.record, saved),
@@ -154,6 +158,7 @@ impl Node {
             self.prefixes.deadline(&self.cx),
             self.policies.deadline(),
             self.sealing.deadline(),
+            if self.shutdown.has_begun() { Time::NEVER } else { self.finding.deadline() },
             self.startup.deadline(&self.cx),
             self.shutdown.deadline(self.last_turn),
             self.restarts.deadline(self.last_turn),
@@ -190,7 +195,7 @@ impl Node {
         match input {
             Input::Packet(envelope, datagram) => self.receive(now, envelope, datagram),
             Input::Handshake(message) => self.peers.handle_handshake(&mut self.cx, now, message),
-            Input::Visit(message) => self.policies.take_visit(&self.cx, now, &mut self.peers, message),
+            Input::Visit(message) => self.take_visit(now, message),
             Input::KeyWorkDone(done) => match done.0 {
                 Done::Tunnel(party, task) => {
                     self.peers.finish_key_work(&mut self.cx, now, &self.prefixes, party, task)
@@ -229,6 +234,7 @@ impl Node {
             return;
         }
         self.policies.advance(&mut self.cx, now, &mut self.peers);
+        self.find(now);
         self.cx.router.advance(now, &self.cx.plane.meters(now, self.peers.meters()));
         self.startup.advance(&mut self.cx, now, &self.peers);
         match self.shutdown.advance(&mut self.cx, now, &self.peers) {
@@ -300,6 +306,29 @@ impl Node {
         }
     }
 
+    fn take_visit(&mut self, now: Time, message: &VisitMessage) {
+        let Self { cx, peers, policies, finding, prefixes, .. } = self;
+        if let Some(heard) =
+            policies.take_visit(cx, now, peers, message).filter(|_| !self.shutdown.has_begun())
+        {
+            finding.hear(cx, now, prefixes, &mut policies.visits, heard);
+            // The far end of a new tunnel calls right behind its answer.
+            self.find(now);
+        }
+    }
+
+    /// Runs the finder, and adds or removes the peers of its tunnels.
+    fn find(&mut self, now: Time) {
+        let Self { cx, peers, policies, finding, prefixes, .. } = self;
+        let has_changed =
+            !self.shutdown.has_begun() && finding.advance(cx, now, peers, prefixes, &mut policies.visits);
+        policies.send_visits(cx);
+        if has_changed {
+            self.follow_peers(now);
+            self.note_peers(now);
+        }
+    }
+
     fn set_host(&mut self, now: Time, host: Host) {
         if host.config != self.cx.config {
             self.reconfigure(now, host.config);
@@ -323,6 +352,11 @@ impl Node {
         self.cx.config = config;
         self.sealing.reconfigure(&self.cx, now);
         self.follow_config(now);
+        self.note_peers(now);
+    }
+
+    /// Has the policy's part and the state follow a change of the peers.
+    fn note_peers(&mut self, now: Time) {
         self.policies.reconfigure(&mut self.cx, now, &self.peers);
         self.peers.remember(&mut self.cx, now);
         self.cx.out.save();
@@ -332,11 +366,18 @@ impl Node {
     fn follow_config(&mut self, now: Time) {
         self.sla.far_ends.follow_tenants(&self.cx, now, self.policies.is_uninstructed(&self.cx.config));
         self.drains.enforce(&mut self.cx, now, &self.peers, &mut self.records);
-        let difference = self.peers.match_config(&mut self.cx, now);
+        self.finding.follow_config(&mut self.cx, now);
+        self.follow_peers(now);
+    }
+
+    fn follow_peers(&mut self, now: Time) {
+        let found = self.finding.peers(&self.cx.config);
+        let difference = self.peers.match_config(&mut self.cx, now, found);
         if !difference.leaving.is_empty() {
             self.remove_peers(now, &difference.leaving);
         }
         self.peers.add_all(&mut self.cx, now, &self.prefixes, &difference.new);
+        self.finding.attach(&mut self.cx, now, &self.peers);
         self.announce_roles(now);
     }
 
@@ -543,13 +584,14 @@ impl Node {
 /// Clients' requests, and other nodes' errands.
 impl Node {
     fn view(&self) -> View<'_> {
-        let Self { cx, peers, prefixes, policies, sealing, host, records, sla, .. } = self;
+        let Self { cx, peers, prefixes, policies, sealing, finding, host, records, sla, .. } = self;
         View {
             cx,
             peers,
             prefixes,
             policies,
             sealing,
+            finding,
             host,
             records,
             sla,
@@ -655,6 +697,10 @@ impl Node {
             Errand::Carried => Answer::Carried(Carried { networks: self.cx.config.carried.clone() }),
             Errand::Underlay => Answer::Underlay(self.view().underlay()),
             Errand::Wrapped => self.view().wrapped(now).map_or_else(Answer::refused, Answer::Wrapped),
+            Errand::Advice { measure } => {
+                let advice = self.finding.advice(now, &self.cx.config, &self.peers, measure);
+                advice.map_or_else(Answer::refused, Answer::Advice)
+            }
             Errand::Known => Answer::Known(self.view().known_ids()),
             Errand::Suspects => Answer::Suspects(self.view().suspects()),
             Errand::Turn { drain, seconds } => {

@@ -64,10 +64,23 @@ pub struct ScenarioFile {
     pub shared_bursts: Vec<SharedBurstsEntry>,
     pub nodes: Vec<NodeEntry>,
     pub tunnels: Vec<TunnelEntry>,
+    /// Direct paths on which the daemons may open tunnels by themselves.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub possible: Vec<TunnelEntry>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub discover: Option<DiscoverEntry>,
     #[serde(default)]
     pub flows: Vec<FlowEntry>,
     #[serde(default)]
     pub events: Vec<EventEntry>,
+}
+
+#[serde_with::skip_serializing_none]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object with `least_gain_ms` or `most`")]
+pub struct DiscoverEntry {
+    pub least_gain_ms: Option<f64>,
+    pub most: Option<u16>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,6 +95,8 @@ pub struct NodeEntry {
     pub transit: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub drained: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub discover: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub host: Option<String>,
 }
@@ -326,12 +341,16 @@ impl ScenarioFile {
             ("shared_bursts", list(&self.shared_bursts)),
             ("nodes", list(&self.nodes)),
             ("tunnels", list(&self.tunnels)),
+            ("possible", list(&self.possible)),
+            ("discover", json(&self.discover)),
             ("flows", list(&self.flows)),
             ("events", list(&self.events)),
         ];
         let given = fields.into_iter().filter(|field| match field.0 {
             "hosts" => !self.hosts.is_empty(),
             "shared_bursts" => !self.shared_bursts.is_empty(),
+            "possible" => !self.possible.is_empty(),
+            "discover" => self.discover.is_some(),
             _ => true,
         });
         let lines: Vec<_> = given.map(|(key, value)| format!("  \"{key}\": {value}")).collect();

@@ -59,13 +59,23 @@ pub struct Scenario {
     pub scale: f64,
     pub hosts: Vec<Host>,
     pub nodes: Vec<Node>,
+    /// The possible ones come last.
     pub tunnels: Vec<Tunnel>,
+    /// The daemons have it if the scenario has possible tunnels.
+    pub discover: Option<Discover>,
     /// The names of the queues that directions share, at any time.
     pub uplinks: Vec<String>,
     pub flows: Vec<Flow>,
     /// By time, then in the file's order. All lie before `duration`, and each is possible in the state
     /// that the earlier ones leave.
     pub events: Vec<Event>,
+}
+
+/// As in a policy's `[discover]`, whose defaults stand for what is missing.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Discover {
+    pub least_gain: Option<Nanos>,
+    pub most: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -78,6 +88,8 @@ pub struct Node {
     /// Whether it may relay at all, and whether only as a last resort. Both hold for the whole run.
     pub transit: bool,
     pub drained: bool,
+    /// It has not opted out of finding tunnels.
+    pub discover: bool,
     /// For each tunnel, the neighbour and the direction that leads to it, sorted.
     pub links: Vec<(NodeIx, DirIx)>,
     /// Without one, the node's work takes no time.
@@ -111,6 +123,8 @@ pub struct Tunnel {
     pub name: Option<String>,
     /// How many earlier tunnels join the same two nodes.
     pub nth: u8,
+    /// It is only a direct path until the daemons open a tunnel on it. No other joins the same two nodes.
+    pub is_possible: bool,
     /// At time 0: from `a` to `b`, and back.
     pub params: [Params; 2],
 }
@@ -433,6 +447,10 @@ impl Scenario {
     /// The number of tunnel directions.
     pub fn dirs(&self) -> usize {
         2 * self.tunnels.len()
+    }
+
+    pub fn is_possible(&self, dir: DirIx) -> bool {
+        self.tunnels[dir / 2].is_possible
     }
 
     /// Every state that each direction is ever in.

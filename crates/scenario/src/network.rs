@@ -20,6 +20,8 @@ pub struct Network<'a> {
     throttles: Vec<Option<Throttle>>,
     params: Vec<Params>,
     cut: Vec<bool>,
+    /// By tunnel. A possible one is closed until it is said to be open.
+    open: Vec<bool>,
 }
 
 impl Scenario {
@@ -55,6 +57,7 @@ impl<'a> Network<'a> {
             throttles: vec![None; scenario.nodes.len()],
             params: scenario.tunnels.iter().flat_map(|tunnel| tunnel.params).collect(),
             cut: vec![false; scenario.dirs()],
+            open: scenario.tunnels.iter().map(|tunnel| !tunnel.is_possible).collect(),
         }
     }
 
@@ -80,6 +83,11 @@ impl<'a> Network<'a> {
             Action::Pause { node } => self.nodes[node] = NodeState::Paused,
             Action::Throttle { node, throttle } => self.throttles[node] = throttle,
         }
+    }
+
+    /// The same network with just these tunnels open.
+    pub fn with_open(self, is_open: impl Fn(TunnelIx) -> bool) -> Self {
+        Self { open: (0..self.open.len()).map(is_open).collect(), ..self }
     }
 
     pub fn scenario(&self) -> &'a Scenario {
@@ -117,9 +125,9 @@ impl<'a> Network<'a> {
         !self.cut[dir] && self.params[dir].loss < 1.0 && self.is_running(from) && self.is_running(to)
     }
 
-    /// Whether both directions carry packets. No routing daemon can use a tunnel that works one way only.
+    /// Whether it is open, and both directions carry packets. No routing daemon can use a tunnel that works one way only.
     pub fn works(&self, tunnel: TunnelIx) -> bool {
-        self.carries(2 * tunnel) && self.carries(2 * tunnel + 1)
+        self.open[tunnel] && self.carries(2 * tunnel) && self.carries(2 * tunnel + 1)
     }
 
     /// A label for each node. Two transit nodes are alive and connected exactly if their labels are equal.

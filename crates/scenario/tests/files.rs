@@ -57,6 +57,13 @@ fn errors_name_the_field_and_the_remedy() {
         ("/tunnels/1/data_loss", json!(-1), "tunnels[1].data_loss", "use 0 to 1"),
         ("/tunnels/1/max_bytes", json!(0), "tunnels[1].max_bytes", "use 28 to 65535"),
         ("/tunnels/1/uplink_back", json!(""), "tunnels[1].uplink_back", "1 to 255 bytes"),
+        (
+            "/possible",
+            json!([{"a": "a", "b": "z", "delay_ms": 1, "rate_mbit": 1}]),
+            "possible[0].b",
+            "no node",
+        ),
+        ("/discover", json!({"most": 3}), "discover", "goes with `possible`"),
         ("/flows/0/off_ms", json!(100), "flows[0].on_ms", "give both"),
         ("/flows/0/arrivals", json!("bursty"), "flows[0].arrivals", "`random`"),
         ("/flows/0/packet_bytes", json!(70_000), "flows[0].packet_bytes", "use 28 to 65535"),

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
-use neap_scenario::{DirIx, Grain, MILLISECOND, Nanos, NodeIx, Scenario, Underlay};
+use neap_scenario::{DirIx, Grain, MILLISECOND, Nanos, NodeIx, Scenario, TunnelIx, Underlay};
 use petgraph::unionfind::UnionFind;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -104,6 +104,13 @@ impl Fleet {
     /// The receiver's number for the link of a direction.
     pub fn far_link(&self, dir: DirIx) -> neap_core::LinkId {
         neap_core::LinkId(self.senders[dir ^ 1].1)
+    }
+
+    /// Whether both ends have the tunnel, or had it when they last ran.
+    pub fn is_open(&self, tunnel: TunnelIx) -> bool {
+        self.senders[2 * tunnel..][..2]
+            .iter()
+            .all(|&(place, link)| self.node(place).links[usize::from(link)].is_added)
     }
 
     pub fn wire(&self, dir: DirIx) -> &Wire {

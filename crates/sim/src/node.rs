@@ -10,7 +10,7 @@ use crate::clock::Clock;
 use crate::counts::{LinkCounts, Tally};
 use crate::gate::Gate;
 use crate::handover::Handover;
-use crate::host::Seat;
+use crate::host::{Finding, Seat};
 use crate::narrow::Narrow;
 use crate::wire::Wire;
 
@@ -24,6 +24,7 @@ pub struct Node {
     pub paused: bool,
     pub leaving: bool,
     pub handover: Handover,
+    pub finding: Finding,
     pub slices: Slices,
     /// The start of the slice for which a turn has been put off.
     pub put_off_to: Nanos,
@@ -74,6 +75,8 @@ pub struct Place {
 pub struct Link {
     /// The direction that leaves this node.
     pub dir: u32,
+    /// The router has it. That of a possible tunnel it has only while that is open.
+    pub is_added: bool,
     pub wire: Wire,
     pub narrow: Narrow,
     pub counts: LinkCounts,
@@ -91,6 +94,7 @@ impl Link {
     pub fn new(dir: DirIx, (far, far_link): (Place, u16), wire: Wire) -> Self {
         Self {
             dir: dir as u32,
+            is_added: false,
             narrow: Narrow::default(),
             wire,
             counts: LinkCounts::default(),
@@ -100,6 +104,12 @@ impl Link {
             heard_life: 0,
             restarted: false,
         }
+    }
+
+    /// A router has just added it.
+    pub fn add(&mut self, now: Nanos) {
+        (self.is_added, self.heard_life, self.narrow) = (true, 0, <_>::default());
+        self.counts.restart(self.wire.sent(now));
     }
 }
 
@@ -176,8 +186,10 @@ impl Node {
 
     /// What the daemon would write to its state file.
     pub fn learned_capacities(&self, now: Nanos) -> Vec<Option<Rate>> {
-        let capacity =
-            |link| self.router.as_ref()?.link_view(self.clock.read(now), LinkId(link)).capacity_to_keep;
-        (0..self.links.len() as u16).map(capacity).collect()
+        let capacity = |(link, id): (&Link, u16)| {
+            let router = self.router.as_ref().filter(|_| link.is_added)?;
+            router.link_view(self.clock.read(now), LinkId(id)).capacity_to_keep
+        };
+        self.links.iter().zip(0..).map(capacity).collect()
     }
 }

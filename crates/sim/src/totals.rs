@@ -11,6 +11,8 @@ use crate::routing_work::RoutingWork;
 #[derive(Clone, Default)]
 pub struct Totals {
     pub wakes: u64,
+    /// What the finders have sent outside the tunnels.
+    pub finding_bytes: u64,
     pub work: RoutingWork,
     /// How long the threads of nodes on hosts have had a core, and have waited for one.
     ran: Nanos,
@@ -35,6 +37,7 @@ impl Totals {
         for totals in all {
             work.push(&totals.work);
             *sums.entry("wakes".into()).or_default() += totals.wakes;
+            *sums.entry("finding_bytes".into()).or_default() += totals.finding_bytes;
             for (name, time) in [("cpu_us", totals.ran), ("cpu_wait_us", totals.waited)] {
                 *sums.entry(name.into()).or_default() += time / 1000;
             }

@@ -77,7 +77,7 @@ impl<'a> Trace<'a> {
     pub(crate) fn links(&mut self, scenario: &Scenario, time: Nanos, now: Nanos, fleet: &Fleet) {
         for (at, node) in fleet.nodes().enumerate() {
             let Some(router) = &node.router else { continue };
-            for (link, id) in node.links.iter().zip(0..) {
+            for (link, id) in node.links.iter().zip(0..).filter(|it| it.0.is_added) {
                 let (pipe, view) = (link.wire.pipe(), router.link_view(node.clock.read(now), LinkId(id)));
                 let (rate, queue) = (pipe.rate_bps(), pipe.queue_delay(now));
                 let notable =
@@ -109,7 +109,10 @@ impl<'a> Trace<'a> {
 
     /// Explains, hop by hop, the flows that end the run dark or with the most excess delay.
     pub(crate) fn slowest_flows(&mut self, scenario: &Scenario, now: Nanos, fleet: &Fleet, fluid: &Fluid) {
-        let (network, time) = (Network::at(scenario, scenario.duration), Some(scenario.duration));
+        let (network, time) = (
+            Network::at(scenario, scenario.duration).with_open(|it| fleet.is_open(it)),
+            Some(scenario.duration),
+        );
         let mut flows: Vec<_> = (0..scenario.flows.len()).filter(|&flow| fluid.flows[flow].running).collect();
         flows.sort_by_key(|&flow| scenario.flows[flow].to);
         let mut excesses = Vec::new();

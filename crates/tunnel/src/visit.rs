@@ -1,4 +1,4 @@
-//! A short WireGuard session with a node to which there need be no tunnel. It carries only the fleet's policy.
+//! A short WireGuard session with a node to which there need be no tunnel. It carries the fleet's policy, or a question about a tunnel.
 //!
 //! A visit shares `listen_port` and the node's key with the tunnels, and nothing else. Its messages are WireGuard's with a
 //! mark in the second byte, which WireGuard leaves at zero. So no tunnel takes one for its own, even from the same peer.

@@ -58,6 +58,9 @@ pub enum Errand {
     /// The VXLAN and Geneve flows that enter at the node with a tenant's address and a VNI in no tenant.
     /// Answered with [`Wrapped`]s.
     Wrapped,
+    /// Answered with an [`Advice`](super::found::Advice). With `measure`, a node that finds no tunnels by itself measures its
+    /// direct paths for the next ten minutes.
+    Advice { measure: bool },
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
     Turn { drain: String, seconds: u8 },
 }

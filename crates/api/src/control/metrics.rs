@@ -12,9 +12,10 @@ use crate::units::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
 
-const PER_PEER: [(&str, &str, Reading); 23] = [
+const PER_PEER: [(&str, &str, Reading); 24] = [
     ("up", "Whether the neighbour answers.", |peer| Some((peer.state == PeerState::Up).into())),
     ("drained", "Whether either end has drained the tunnel.", |peer| Some(peer.drained.into())),
+    ("found", "Whether Neap has opened the tunnel by itself.", |peer| Some(peer.found.into())),
     ("shunned", "Whether the tunnel is a last resort because it kept failing.", |peer| {
         Some((peer.shunned_for_s > 0.0).into())
     }),
@@ -241,6 +242,18 @@ pub fn render(status: &Status, peers: &[Peer], sla: &[Series]) -> String {
         status.undelivered.len() as f64,
     );
 
+    if let Some(found) = status.found {
+        page.single("found_tunnels", "The tunnels that Neap has opened by itself.", found.tunnels as f64);
+        page.single("found_tunnels_limit", "The most that the policy allows here.", found.most as f64);
+        page.single("found_opened_total", "How many it has opened.", found.opened as f64);
+        page.single("found_closed_total", "How many of them it has closed.", found.closed as f64);
+        page.single(
+            "finder_calls_total",
+            "Visits to measure a path or agree on a tunnel.",
+            found.calls as f64,
+        );
+        page.single("finder_answers_total", "Those that got through.", found.answers as f64);
+    }
     if let Some(relay) = &status.kernel_relay {
         page.single("kernel_relay_tunnels", "Tunnels from which the kernel relays.", relay.tunnels as f64);
         page.single(

@@ -8,6 +8,7 @@ pub mod connections;
 pub mod errand;
 mod explanation;
 pub mod flows;
+pub mod found;
 pub mod history;
 pub mod metrics;
 pub mod policy;
@@ -111,6 +112,9 @@ pub struct Status {
     /// Daemons of version 0.4.1 have none.
     #[serde(default)]
     pub kernel_relay: Option<KernelRelay>,
+    /// Absent unless the policy has `[discover]`, or the node still has a found tunnel.
+    #[serde(default)]
+    pub found: Option<found::FoundStatus>,
     /// The fast path, if the configuration turns it on.
     pub xdp: Option<XdpStatus>,
     #[serde(default)]
@@ -358,6 +362,11 @@ pub struct Peer {
     pub drained: bool,
     #[serde(default)]
     pub drained_here: bool,
+    /// Neap has opened the tunnel by itself, and is now emptying it so as to close it.
+    #[serde(default)]
+    pub found: bool,
+    #[serde(default)]
+    pub closing: bool,
     /// The tunnel drops or fragments large datagrams, so those over this many bytes go in pieces.
     pub size_limit: Option<usize>,
     pub encryption: Option<Encryption>,
@@ -444,6 +453,7 @@ pub enum Answer {
     Heirs(Vec<errand::Heir>),
     Replies(Vec<errand::Replies>),
     Known(Vec<u16>),
+    Advice(found::Advice),
     Suspects(Vec<errand::Suspect>),
     Entering(std::collections::BTreeSet<IpNet>),
     Parallel(Option<String>),

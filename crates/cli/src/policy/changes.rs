@@ -46,6 +46,13 @@ pub fn between(old: Option<&Policy>, new: &Policy) -> Vec<String> {
     if old.exit_check != new.exit_check {
         lines.push("changes `exit_check`".into());
     }
+    if old.discover != new.discover {
+        lines.push(match (old.discover, new.discover) {
+            (None, _) => "adds [discover]".into(),
+            (_, None) => "removes [discover], so the found tunnels are emptied and closed".into(),
+            _ => "changes [discover]".into(),
+        });
+    }
     nodes(old, new, &mut lines);
     directories(old, new, &mut lines);
     named("class", [&old.classes, &new.classes], |it| &it.name, &mut lines);
@@ -107,6 +114,7 @@ fn directories(old: &Policy, new: &Policy, lines: &mut Vec<String>) {
             ("endpoint", was.door.endpoint != is.door.endpoint),
             ("site", was.site != is.site),
             ("tags", was.tags != is.tags),
+            ("`discover`", was.discover != is.discover),
             ("`transit`", was.transit != is.transit),
         ];
         lines.extend(

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use neap_api::map::{FleetMap, Node, Tunnel};
 use neap_api::text::Plain;
 use neap_config::PeerKind;
-use neap_config::policy::{Directory, Leg, Policy};
+use neap_config::policy::{Directory, Leg, Place, Policy};
 use neap_core::NodeId;
 
 use super::survey::Survey;
@@ -113,13 +113,21 @@ pub fn check(survey: &Survey, new: &Policy, check: &mut Check) {
         let is_plain = [a, b].iter().any(|id| live.get(id).is_some_and(|it| it.key_start.is_none()));
         !was_listed.contains(&(a, b)) && (is_plain || keys(a).is_empty() && keys(b).is_empty())
     };
+    // A found tunnel stays for as long as both its ends may have it.
+    let may_find = |id| {
+        new.discover.is_some_and(|it| it.most > 0)
+            && directory.places.get(&NodeId(id)).is_some_and(Place::may_find)
+    };
+    let stays_found =
+        |&(a, b): &Pair| held.is_some() && !was_listed.contains(&(a, b)) && may_find(a) && may_find(b);
     let added = held.map(|held| new_tunnels(Some(held), new)).unwrap_or_default();
     let nodes = BTreeSet::from_iter(live.keys().copied());
     let stays_a_relay = |id: &u16| directory.places.get(&NodeId(*id)).is_none_or(|it| it.transit);
     let parted = |drained_counts: bool| {
         let up = survey.map.tunnels.iter().filter(|it| !it.down && (drained_counts || !it.drained));
         let up = BTreeSet::from_iter(up.filter_map(|it| Some(pair(it.from_id, it.to_id?))));
-        let kept = up.iter().copied().filter(|it| listed.contains(it) || stays_in_files(it));
+        let kept =
+            up.iter().copied().filter(|it| listed.contains(it) || stays_in_files(it) || stays_found(it));
         let relays = live.values().filter(|it| !it.never_transit && (drained_counts || !it.drained));
         let relays = BTreeSet::from_iter(relays.map(|it| it.id));
         let staying = relays.iter().copied().filter(stays_a_relay).collect();
@@ -130,7 +138,11 @@ pub fn check(survey: &Survey, new: &Policy, check: &mut Check) {
     };
     // What is drained may be about to stop, as its own check has counted on the other ways.
     let undrained = || parted(false).map(|ends| format!("no undrained way would lead {ends}"));
-    check.hazards.extend(parted(true).map(|ends| format!("{PARTS} {ends}")).or_else(undrained));
+    // Found tunnels are lost with a disk, and are found again only over the others. So those must hold the fleet together.
+    let unfounded = || on_paper(held.filter(|it| it.discover.is_some())?, new);
+    check
+        .hazards
+        .extend(parted(true).map(|ends| format!("{PARTS} {ends}")).or_else(undrained).or_else(unfounded));
 }
 
 /// The same by the two directories alone, as if all their nodes ran and all their tunnels were up.

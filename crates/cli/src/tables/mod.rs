@@ -66,12 +66,14 @@ pub fn status(status: &Status) -> String {
             ("xdp", format!("tunnels that send by it: {}; that receive: {}", xdp.sending, xdp.receiving));
         [tunnels].into_iter().chain(xdp.problems.iter().map(|problem| ("on sockets", problem.clone())))
     });
+    let found = status.found.map(|it| ("found tunnels", format!("{}, of at most {}", it.tunnels, it.most)));
     let node = format!("{} (id {})", Plain(&status.name), status.id);
     let facts = table(
         ["node", &node],
         facts
             .into_iter()
             .chain(status.sealing.as_ref().map(|it| ("end to end", sealing::state(it))))
+            .chain(found)
             .chain(tenants)
             .chain(slow)
             .chain(relay)
@@ -150,6 +152,11 @@ pub fn peers(peers: &[Peer]) -> String {
                 format!("up, shunned for {}", age(peer.shunned_for_s))
             }
             PeerState::Up => "up".into(),
+        };
+        let state = match (peer.found, peer.closing) {
+            (true, true) => format!("{state}, found, closing"),
+            (true, false) => format!("{state}, found"),
+            (false, _) => state,
         };
         let state = match (peer.drained_here, peer.drained) {
             (true, _) => format!("{state}, drained"),

@@ -8,6 +8,7 @@ use super::files::interface_to;
 use super::members::{End, Member};
 use super::tables::Inventory;
 use crate::config::Config;
+use crate::discover;
 use crate::source::{Error, Source};
 use crate::values::{interface_name, node_name};
 
@@ -22,6 +23,32 @@ impl Source<'_> {
                 false => Err("takes a policy of the second format; add format = 2 under [policy]".into()),
             })
         })
+    }
+
+    /// Gives the policy's `[discover]`, which is empty if the inventory has none.
+    pub(super) fn discover_table(
+        &self,
+        inventory: &Inventory,
+        members: &[Member<'_>],
+        has_directory: bool,
+        warnings: &mut Vec<String>,
+    ) -> Result<String, Error> {
+        let Some(raw) = &inventory.discover else { return Ok(String::new()) };
+        if !has_directory {
+            let remedy = match inventory.policy {
+                Some(_) => "add format = 2 under [policy]",
+                None => "add a [policy] table with format = 2",
+            };
+            let problem = format!("[discover] takes a policy of the second format; {remedy}");
+            return Err(self.error(Some(raw.span().start), problem));
+        }
+        let is_callable =
+            |it: &Member| it.node.endpoint.is_some() && !it.node.revoked && inventory.lets_discover(it);
+        if !members.iter().any(is_callable) {
+            warnings
+                .push("[discover] will find nothing, as no node that takes part has an `endpoint`".into());
+        }
+        Ok(discover::table(self.discover(raw.get_ref())?))
     }
 }
 
@@ -60,6 +87,7 @@ impl Inventory {
             ("site", Some(&*config.site).filter(|it| !it.is_empty()).map(Value::from)),
             ("endpoint", endpoint.map(Value::from)),
             ("interface", self.usual_interface_to(member).filter(|_| has_interfaces).map(Value::from)),
+            ("discover", (!self.lets_discover(member)).then_some(false.into())),
             ("transit", (!config.transit).then_some(false.into())),
         ];
         let mut place = table(values);
@@ -70,6 +98,11 @@ impl Inventory {
         let keys = member.node.keys().map(|key| key.to_string().into()).collect();
         add_lists(&mut place, [("tags", tags.into_iter().map(Value::from).collect()), ("keys", keys)]);
         place
+    }
+
+    /// A node's own word goes before its site's.
+    fn lets_discover(&self, member: &Member<'_>) -> bool {
+        member.node.discover.or(member.site.and_then(|site| self.site[site].discover)).unwrap_or(true)
     }
 
     fn usual_interface_to(&self, member: &Member<'_>) -> Option<String> {

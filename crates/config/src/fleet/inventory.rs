@@ -67,6 +67,7 @@ impl Source<'_> {
         let mut members = self.members(&inventory, has_directory, ids)?;
         self.connect(&inventory, has_directory, &mut members)?;
         self.check_tags(&inventory, has_directory)?;
+        let discover = self.discover_table(&inventory, &members, has_directory, warnings)?;
         let files = if signing.is_some() { files() } else { BTreeMap::new() };
         let mut revoked_keys = BTreeSet::new();
         if let Some(raw) = &inventory.policy {
@@ -144,7 +145,8 @@ impl Source<'_> {
             let mut body = declared
                 + if signing.sealed { "sealed = true\n" } else { "" }
                 + &self.roster(raw, entries, last, &ids.doors, revoked_keys)?.to_string()
-                + &std::mem::take(&mut table);
+                + &std::mem::take(&mut table)
+                + &discover;
             if has_directory {
                 body += &inventory.directory(&members, claims.iter().map(|it| &it.0));
             }

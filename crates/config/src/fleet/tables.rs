@@ -3,6 +3,7 @@
 use serde::Deserialize;
 use toml::{Spanned, Table, Value};
 
+use crate::discover::RawDiscover;
 use crate::keys::PublicKey;
 use crate::policy::{Format, Signer};
 use crate::source::Text;
@@ -30,6 +31,7 @@ pub struct Inventory {
     #[serde(default)]
     pub tenant: Vec<Value>,
     pub policy: Option<RawPolicy>,
+    pub discover: Option<Spanned<RawDiscover>>,
 }
 
 #[derive(Deserialize)]
@@ -42,6 +44,7 @@ pub struct Site {
     pub tags: Vec<Text>,
     pub transit: Option<bool>,
     pub drained: Option<bool>,
+    pub discover: Option<bool>,
     pub may_announce: Option<Vec<Text>>,
     #[serde(default)]
     pub config: Table,
@@ -62,6 +65,7 @@ pub struct Node {
     pub revoked: bool,
     pub transit: Option<bool>,
     pub drained: Option<bool>,
+    pub discover: Option<bool>,
     pub may_announce: Option<Vec<Text>>,
     #[serde(default)]
     pub config: Table,

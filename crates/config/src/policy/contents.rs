@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 use neap_core::NodeId;
+use neap_finder::Rules;
 use neap_packet::{Class, Origins, Tenant, is_default, numbered};
 use serde::Deserialize;
 use toml::Spanned;
@@ -16,8 +17,10 @@ use super::directory::{self, Directory, Leg};
 use super::envelope::{Endorsement, Envelope, Format, digest, pack, unpack, verify};
 use super::signer::Signer;
 use crate::classes::RawClass;
+use crate::discover::RawDiscover;
 use crate::exit_check::ExitCheck;
 use crate::keys::PublicKey;
+use crate::peer::{PeerConfig, PeerKind};
 use crate::source::{Error, Source, Text, read};
 use crate::tenants::RawTenant;
 use crate::values::{network, node_id, node_name, routable};
@@ -47,6 +50,7 @@ pub struct Policy {
     pub origins: Arc<Origins>,
     pub ranges: Vec<IpNet>,
     pub exit_check: Vec<ExitCheck>,
+    pub discover: Option<Rules>,
     pub classes: Vec<Class>,
     pub tenants: Vec<Tenant>,
     /// Each with the node's name, which is empty if the inventory no longer has it.
@@ -103,6 +107,7 @@ struct RawPolicy {
     ranges: Vec<Text>,
     #[serde(default)]
     exit_check: Vec<Text>,
+    discover: Option<RawDiscover>,
     nodes: BTreeMap<Text, RawMember>,
     may_announce: BTreeMap<Text, Vec<Text>>,
     #[serde(default)]
@@ -191,6 +196,15 @@ impl Policy {
         self.directory.iter().flat_map(move |it| it.legs(wanted, |node| &self.nodes[&node].name))
     }
 
+    /// The peer that a found tunnel to the node would be. There is none for a node without a valid key.
+    pub fn found_peer(&self, node: NodeId) -> Option<PeerConfig> {
+        let place = self.directory.as_ref()?.places.get(&node)?;
+        let mut keys = place.keys.iter().copied().filter(|key| !self.revoked_keys.contains(key));
+        let (key, next_key, endpoint) = (keys.next()?, keys.next(), place.door.endpoint.clone());
+        let kind = PeerKind::Encrypted { key, next_key, endpoint, bind: None };
+        Some(PeerConfig { name: self.nodes[&node].name.clone(), kind, bandwidth: None })
+    }
+
     /// Whether any node is to announce a default route.
     pub fn lists_an_exit(&self) -> bool {
         self.nodes.values().flat_map(Member::networks).any(is_default)
@@ -272,6 +286,7 @@ impl Source<'_> {
             tenants,
             ranges: self.ranges(&raw.ranges)?,
             exit_check: self.exit_check(&raw.exit_check)?,
+            discover: raw.discover.as_ref().map(|it| self.discover(it)).transpose()?,
             revoked_ids,
             revoked_keys,
             revoked_prefixes,

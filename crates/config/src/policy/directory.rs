@@ -34,6 +34,15 @@ pub struct Place {
     /// How its neighbours reach it, unless a tunnel says otherwise.
     pub door: Door,
     pub transit: bool,
+    /// It is false if the node or its site has opted out.
+    pub discover: bool,
+}
+
+impl Place {
+    /// Whether the node takes part in measuring direct paths, and may have found tunnels. Nothing else decides that.
+    pub fn may_find(&self) -> bool {
+        self.discover && self.transit && !self.keys.is_empty()
+    }
 }
 
 /// The way to one end of a tunnel.
@@ -81,6 +90,7 @@ struct RawPlace {
     endpoint: Option<Text>,
     interface: Option<Text>,
     transit: Option<bool>,
+    discover: Option<bool>,
     #[serde(default)]
     neighbours: Vec<u16>,
     #[serde(default)]
@@ -196,6 +206,7 @@ impl Source<'_> {
             keys: raw.keys.iter().map(key).collect::<Result<_, _>>()?,
             door: self.door(&raw.endpoint, &raw.interface)?,
             transit: raw.transit.unwrap_or(true),
+            discover: raw.discover.unwrap_or(true),
         })
     }
 

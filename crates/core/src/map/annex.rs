@@ -2,7 +2,7 @@
 
 use crate::vector::Vector;
 use crate::wire::{Adjacency, Annex, GroupState, MAX_HOPS, Traits};
-use crate::{LinkId, Metric, Time};
+use crate::{LinkId, Metric, OwnDoing, Time};
 
 #[derive(Clone, Default)]
 pub(super) struct OwnTraits {
@@ -33,9 +33,11 @@ pub(super) fn are_alike(annexes: [&Annex; 2], listed: &[Adjacency], slack: fn(Me
 pub(super) fn own_annex(now: Time, vector: &Vector) -> Annex {
     let served = vector.served_groups(now).filter(|_| vector.table.transit);
     let divided = vector.divided_groups(now).into_iter().map(|group| (group, GroupState::Divided));
+    let mut opening = vector.own_doings.iter().filter(|it| !matches!(it.1, OwnDoing::Closing(_)));
     Annex {
         groups: served.chain(divided).take(MAX_HOPS).collect(),
         inward: vector.inward_tunnels().take(if vector.is_in_group() { MAX_HOPS } else { 0 }).collect(),
+        is_own_doing: opening.any(|(&link, _)| vector.cost(link).is_finite()),
         ..Annex::default()
     }
 }

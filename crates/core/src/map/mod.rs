@@ -185,6 +185,7 @@ static NO_ANNEX: Annex = Annex {
     groups: Vec::new(),
     inward: Vec::new(),
     wants_traits: false,
+    is_own_doing: false,
     traits: Vec::new(),
 };
 
@@ -202,6 +203,10 @@ fn parts(node: NodeId, list: &[Adjacency], annex: Option<&Annex>) -> impl Iterat
 impl Map {
     pub fn list(&self, node: NodeId) -> Option<&[Adjacency]> {
         self.origins.get(&node)?.list.as_deref()
+    }
+
+    pub fn lists(&self) -> impl Iterator<Item = (NodeId, &[Adjacency])> {
+        self.origins.iter().filter_map(|(&node, origin)| Some((node, origin.list.as_deref()?)))
     }
 
     fn annex(&self, node: NodeId) -> &Annex {
@@ -314,7 +319,9 @@ impl Map {
             let has_appeared =
                 new.iter().any(|it| old.binary_search_by_key(&it.link, |old| old.link).is_err());
             // A member's first list may only just have been asked for.
-            if (has_appeared || !new.iter().filter(usable).all(known)) && !(is_member && is_first) {
+            let is_news =
+                !(is_member && is_first) && self.annexes.get(&node).is_none_or(|it| !it.is_own_doing);
+            if (has_appeared || !new.iter().filter(usable).all(known)) && is_news {
                 origin.is_return =
                     has_appeared || origin.is_return && self.tended - origin.mended < TESTED_WITHIN;
                 (origin.mended, self.mended) = (self.tended, self.tended);

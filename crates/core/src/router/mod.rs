@@ -9,6 +9,7 @@ mod errands;
 mod exposed;
 mod gate;
 mod inspect;
+mod own_doing;
 mod receive;
 mod restarts;
 mod rotation;
@@ -185,15 +186,21 @@ impl Router {
     pub fn add_link(&mut self, now: Time, capacity: Option<Rate>) -> LinkId {
         let has_gap = self.links_in_use < self.links.len();
         let gap = has_gap.then(|| self.links.iter().position(Option::is_none)).flatten();
-        let index = gap.unwrap_or_else(|| {
+        let index = gap.unwrap_or(self.links.len());
+        let id = LinkId(u16::try_from(index).expect("a node has fewer than 65,536 links"));
+        self.add_link_as(now, id, capacity);
+        id
+    }
+
+    /// The same with a number of the caller's choice, which must be free.
+    pub fn add_link_as(&mut self, now: Time, id: LinkId, capacity: Option<Rate>) {
+        while self.links.len() <= id.index() {
             self.links.push(None);
             self.vector.widen();
-            self.links.len() - 1
-        });
-        self.links[index] = Some(Link::new(now, self.nonce(), capacity, self.vector.law.rival_cost()));
+        }
+        self.links[id.index()] = Some(Link::new(now, self.nonce(), capacity, self.vector.law.rival_cost()));
         self.links_in_use += 1;
         self.stir();
-        LinkId(u16::try_from(index).expect("a node has fewer than 65,536 links"))
     }
 
     /// Replaces what is known of a link's capacity with a hint from the configuration, or with nothing.
@@ -209,6 +216,7 @@ impl Router {
         self.end_epoch(now, link, DownReason::Closed);
         self.uplinks.forget(now, link, &mut self.links);
         self.census.former.remove(&link);
+        self.vector.own_doings.remove(&link);
         self.gate.stand_ins.clear();
         self.gate.dead.remove(&link);
         self.links_in_use -= usize::from(self.links.get_mut(link.index()).and_then(Option::take).is_some());

@@ -220,7 +220,7 @@ impl Router {
     }
 
     pub(super) fn cost(&mut self, now: Time, id: LinkId) -> Metric {
-        let penalty = self.drain_penalty();
+        let penalty = self.drain_penalty() + self.own_penalty(id);
         self.link_mut(id).map_or(Metric::INFINITE, |link| link.cost(now) + penalty)
     }
 

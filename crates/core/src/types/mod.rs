@@ -6,6 +6,7 @@ pub mod histogram;
 pub mod label;
 pub mod law;
 pub mod meter;
+pub mod own_doing;
 pub mod record;
 pub mod rivals;
 #[cfg(feature = "sabotage")]

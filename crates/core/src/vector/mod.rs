@@ -49,8 +49,8 @@ pub(crate) use self::slots::SlotSet;
 use crate::link::hole_penalty;
 use crate::wire::{Adjacency, RecordPart, Scope, Update};
 use crate::{
-    Capabilities, Counters, Detours, Edition, Event, Label, Law, LinkId, Metric, NodeId, Port, Span, Table,
-    Time,
+    Capabilities, Counters, Detours, Edition, Event, Label, Law, LinkId, Metric, NodeId, OwnDoing, Port,
+    Span, Table, Time,
 };
 
 /// Settling windows that end this close together are taken to come from the same change of topology.
@@ -96,6 +96,8 @@ pub(crate) struct Vector {
     pub never_transit: bool,
     /// What this node's own drain adds to the cost of each of its links.
     pub drain_penalty: Metric,
+    /// The links that Neap itself is opening or closing.
+    pub own_doings: BTreeMap<LinkId, OwnDoing>,
     pub table: Table,
     pub table_version: u64,
     pub events: VecDeque<Event>,
@@ -173,6 +175,7 @@ impl Vector {
             law,
             never_transit: false,
             drain_penalty: Metric::ZERO,
+            own_doings: BTreeMap::new(),
             table: Table::new(me),
             table_version: 0,
             events: VecDeque::new(),
@@ -338,7 +341,8 @@ impl Vector {
         self.table.ports[link.index()] = Some(port);
         self.table_version += 1;
         let peer = &mut self.peers[link.index()];
-        (peer.in_epoch, peer.cost, peer.settle_until) = (true, cost, now + SETTLING);
+        (peer.in_epoch, peer.cost) = (true, cost);
+        peer.settle_until = if self.own_doings.contains_key(&link) { Time(0) } else { now + SETTLING };
         peer.mended_until = peer.settle_until;
         peer.outbox.distance = Span(distance.0.into());
         match self.attach(now, link, port) {
@@ -586,6 +590,10 @@ impl Vector {
         let fits =
             self.peers.get(link.index()).filter(|peer| peer.cost.is_finite()).and_then(|peer| peer.fits);
         (self.cost(link) - hole_penalty(fits), fits)
+    }
+
+    pub fn is_next_hop(&self, link: LinkId) -> bool {
+        self.dests.iter().any(|dest| dest.next_hop == Some(link))
     }
 
     /// When the next hop for `dest` last changed.

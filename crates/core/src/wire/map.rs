@@ -57,6 +57,8 @@ pub struct Annex {
     pub inward: Vec<Adjacency>,
     /// The network has protected flows, so all nodes are to list their `traits`.
     pub wants_traits: bool,
+    /// Neap has itself just opened one of the listed tunnels, so none that is new in this list lifts a hold.
+    pub is_own_doing: bool,
     /// Those of the listed links that have any, in order.
     pub traits: Vec<(LinkId, Traits)>,
 }
@@ -111,7 +113,8 @@ impl MapPart {
             out.push(
                 u8::from(self.annex.needs_all_routes)
                     | u8::from(self.annex.wants_traits) << 1
-                    | u8::from(has_traits) << 2,
+                    | u8::from(has_traits) << 2
+                    | u8::from(self.annex.is_own_doing) << 3,
             );
             put_list(out, &self.annex.groups, |&(group, state), out| {
                 out.node(group);
@@ -130,6 +133,7 @@ impl MapPart {
         if flags & 4 != 0 {
             let flags = body.u8()?;
             (annex.needs_all_routes, annex.wants_traits) = (flags & 1 != 0, flags & 2 != 0);
+            annex.is_own_doing = flags & 8 != 0;
             annex.groups = list(body, |it| Ok((it.node()?, GroupState::from_bits(it.u8()?))))?;
             annex.inward = list(body, Adjacency::decode)?;
             if flags & 4 != 0 {

@@ -295,6 +295,7 @@ impl Dice {
             let states = [GroupState::Whole, GroupState::Divided, GroupState::CutOff];
             let groups = (0..self.below(4)).map(|_| (self.node(), states[self.below(3) as usize])).collect();
             part.annex = Annex {
+                is_own_doing: self.flag(),
                 needs_all_routes: self.flag(),
                 groups,
                 inward: std::mem::take(&mut part.adjacencies),

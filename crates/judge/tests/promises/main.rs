@@ -4,6 +4,7 @@
 
 mod figures;
 mod flapping;
+mod found;
 mod herding;
 mod locality;
 mod loops;

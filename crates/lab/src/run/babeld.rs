@@ -48,7 +48,7 @@ impl Daemon for Babeld {
             Ok(())
         })?;
         let mut config = format!("default type tunnel {}\n", if self.tuned { TUNED } else { "" });
-        for &(_, dir) in &lab.scenario.nodes[node].links {
+        for &(_, dir) in lab.scenario.nodes[node].links.iter().filter(|it| !lab.scenario.is_possible(it.1)) {
             config += &format!("interface {}\n", hosts::interface(&lab.scenario, dir));
         }
         fs::write(&files.config, config)?;

@@ -3,11 +3,12 @@
 use std::collections::HashSet;
 
 use neap_judge::{Causes, Fate, Judge, Packet, Sample, TunnelSample};
-use neap_scenario::{FlowKind, MILLISECOND, Nanos, NodeIx};
+use neap_scenario::{FlowKind, MILLISECOND, Nanos, NodeIx, TunnelIx};
 
 use super::copies::Twins;
 use super::findings::{Finding, Logged, Outcome};
 use super::lab::Lab;
+use super::openings::Openings;
 use super::outage_probes::HitTracker;
 use super::snapshots::Snapshots;
 use super::sys::priority;
@@ -26,6 +27,7 @@ pub struct Collector<'a> {
     stragglers: HashSet<(u32, Nanos)>,
     twins: Twins,
     snapshots: Snapshots,
+    openings: Openings,
 }
 
 impl<'a> Collector<'a> {
@@ -39,6 +41,7 @@ impl<'a> Collector<'a> {
             stragglers: HashSet::new(),
             twins: Twins::default(),
             snapshots: Snapshots::default(),
+            openings: Openings::default(),
         }
     }
 
@@ -76,8 +79,21 @@ impl<'a> Collector<'a> {
         }
     }
 
+    fn tunnel_found(&mut self, time: Nanos, tunnel: TunnelIx, is_open: bool) {
+        self.judge.tunnel_found(time, tunnel, is_open);
+        self.causes.tunnel_found(time, tunnel, is_open);
+    }
+
     fn take(&mut self, time: Nanos, finding: Finding) {
+        for tunnel in self.openings.take_closed(&self.lab.scenario, time) {
+            self.tunnel_found(time, tunnel, false);
+        }
         match finding {
+            Finding::InUse { dir } => {
+                if self.openings.note(time, dir as usize) {
+                    self.tunnel_found(time, dir as usize / 2, true);
+                }
+            }
             Finding::Probe(outcome) => self.journey(outcome),
             Finding::Duplicate { flow } => self.judge.duplicate(flow as usize, time),
             Finding::ProtectedBytes([own, copies]) => {

@@ -41,6 +41,10 @@ pub enum Finding {
         arrives: Nanos,
     },
     ControlBytes(u64),
+    /// A possible tunnel's direction is in use as a tunnel.
+    InUse {
+        dir: u32,
+    },
     /// A client has received a probe for the second time.
     Duplicate {
         flow: u32,

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 use std::fs::File;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV6};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV6};
 use std::os::fd::AsFd;
 
 use anyhow::{Context, Result, ensure};
@@ -11,7 +11,9 @@ use neap_host::{Netlink, ingress_block};
 use neap_sandbox::{Namespace, sysctl};
 use neap_scenario::{DirIx, Hop, NodeIx, Scenario};
 use neap_sys::tun;
+use netlink_packet_route::AddressFamily;
 use netlink_packet_route::link::LinkAttribute::{GsoMaxSegs, Mtu, TxQueueLen};
+use netlink_packet_route::route::{RouteAttribute, RouteHeader, RouteMessage, RouteType};
 use nix::sys::socket::{setsockopt, sockopt};
 use rayon::prelude::*;
 use socket2::{Domain, Protocol, Socket, Type};
@@ -72,10 +74,23 @@ pub fn dir_of(scenario: &Scenario, node: NodeIx, interface: &str) -> Option<DirI
     scenario.dir(node, Hop::by(id.checked_sub(1)?.into(), ordinal.checked_sub(1)?))
 }
 
+/// The node's endpoint in the directory. Other nodes have a route there only if a tunnel to it is possible.
+pub fn door(node: NodeIx) -> Ipv6Addr {
+    Ipv6Addr::new(0xfd00, 0xd, 0, 0, 0, 0, 0, id(node))
+}
+
 /// Where the sender of a direction is reached as an encrypted peer.
 pub fn endpoint(scenario: &Scenario, dir: DirIx) -> Ipv6Addr {
     let ((node, neighbour), nth) = (scenario.ends(dir), u16::from(scenario.tunnels[dir / 2].nth));
     Ipv6Addr::new(0xfd00, nth << 8 | 0xe, id(node.min(neighbour)), id(node.max(neighbour)), 0, 0, 0, id(node))
+}
+
+fn route_to(address: Ipv6Addr, interface: u32) -> RouteMessage {
+    let mut route = RouteMessage::default();
+    (route.header.address_family, route.header.destination_prefix_length) = (AddressFamily::Inet6, 128);
+    (route.header.table, route.header.kind) = (RouteHeader::RT_TABLE_MAIN, RouteType::Unicast);
+    route.attributes = vec![RouteAttribute::Destination(address.into()), RouteAttribute::Oif(interface)];
+    route
 }
 
 pub struct Host {
@@ -152,7 +167,12 @@ impl Host {
                 }
                 let link_local = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, id(node), id(neighbour));
                 let address = if encrypted { endpoint(scenario, dir) } else { link_local };
-                netlink.add_address(index, IpNet::new(address.into(), 64)?)?;
+                if encrypted && scenario.is_possible(dir) {
+                    netlink.add_unrouted_address(index, IpAddr::from(door(node)).into(), false)?;
+                    netlink.append_route(route_to(door(neighbour), index))?;
+                } else {
+                    netlink.add_address(index, IpNet::new(address.into(), 64)?)?;
+                }
                 Ok(File::from(device.as_fd().try_clone_to_owned()?))
             });
             let tunnels = tunnels.collect::<Result<_>>()?;

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use neap_scenario::{Nanos, Scenario};
 
+use super::directory::Directory;
 use super::parts::coordinator::Coordinator;
 use super::parts::division::Division;
 use super::parts::endpoint::Transport;
@@ -28,6 +29,8 @@ pub struct Lab {
     pub restarts: restarts::Restarts,
     pub hosts: hosts::Hosts,
     pub uplinks: uplinks::Uplinks,
+    /// There is one if the daemons are to find tunnels.
+    pub directory: Option<Directory>,
     /// There is one if the peers are encrypted.
     pub wiretap: Option<wiretap::Wiretap>,
     pub paths: paths::Paths,

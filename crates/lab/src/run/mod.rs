@@ -17,6 +17,7 @@ mod converge;
 mod copies;
 mod crowding;
 mod daemon;
+mod directory;
 mod figures;
 mod findings;
 mod fleet;
@@ -24,6 +25,7 @@ mod hosts;
 mod in_flight;
 mod lab;
 mod neapd;
+mod openings;
 mod outage_probes;
 mod packet;
 mod parts;
@@ -87,6 +89,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         "--neap and --old-neap do not go with --daemon {}; leave them out",
         args.daemon
     );
+    // Neap can open only encrypted tunnels by itself.
+    let encrypted = args.encrypted || scenario.discover.is_some() && args.daemon == DaemonName::Neap;
     let commands = commands::Commands::parse(&scenario, &args.exec)?;
     let daemon: Box<dyn daemon::Daemon> = match args.daemon {
         DaemonName::Neap => Box::new(neapd::Neap(builds::Builds::new(&args.builds, &scenario)?)),
@@ -141,20 +145,26 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             outage_probes::OutageProbes::new(&scenario, &probing, args.outage_probes, all_cores);
         let extra_pps = outage_probes.alert_pps(division.share());
         let seating = seating::Seating::new(&scenario, &division, cores, extra_pps, args.seated)?;
+        let (with_ipv4, wiretap) =
+            (!commands.is_empty(), encrypted.then(|| wiretap::Wiretap::new(&scenario)));
+        let directory = wiretap.as_ref().zip(scenario.discover);
+        let directory =
+            directory.map(|(tap, rules)| directory::Directory::new(&scenario, with_ipv4, tap, rules));
         let lab = Lab {
             cores,
-            with_ipv4: !commands.is_empty(),
+            with_ipv4,
             coordinator,
             transport: Transport::new(welcome.run, me, addresses, socket),
             clock: clock::Clock::new(),
             bulk,
             restarts: restarts::Restarts::new(&scenario),
             uplinks: uplinks::Uplinks::new(&scenario, &division)?,
-            hosts: hosts::Hosts::build(&scenario, &division, args.encrypted, probing.extra_mtu())?,
+            hosts: hosts::Hosts::build(&scenario, &division, encrypted, probing.extra_mtu())?,
             probing,
             seating,
             division,
-            wiretap: args.encrypted.then(|| wiretap::Wiretap::new(&scenario)),
+            wiretap,
+            directory: directory.transpose()?,
             paths: paths::Paths::new(scenario.nodes.len()),
             inbox: records::Inbox::default(),
             outage_probes,

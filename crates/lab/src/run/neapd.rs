@@ -9,11 +9,13 @@ use std::sync::Mutex;
 use anyhow::{Context, Result, bail};
 use neap_api::control::{self, Request};
 use neap_config::DEFAULT_MTU;
+use neap_config::fleet::POLICY_FILE;
 use neap_scenario::{Hop, Nanos, NodeIx};
 use serde::Deserialize;
 
 use super::builds::Builds;
 use super::daemon::{Daemon, Insight, NodeFiles};
+use super::directory::Directory;
 use super::findings::{Logged, Table};
 use super::lab::Lab;
 use super::{classes, hosts};
@@ -90,7 +92,16 @@ impl Daemon for Neap {
             ("state_dir".into(), files.state.as_str().into()),
             ("control_socket".into(), files.socket.as_str().into()),
             ("change_log".into(), files.changes.as_str().into()),
-            ("peer".into(), about.links.iter().map(peer).collect::<Vec<_>>().into()),
+            (
+                "peer".into(),
+                about
+                    .links
+                    .iter()
+                    .filter(|it| !lab.scenario.is_possible(it.1))
+                    .map(peer)
+                    .collect::<Vec<_>>()
+                    .into(),
+            ),
         ]);
         if lab.probing.extra_mtu() > 0 {
             config.insert(
@@ -105,6 +116,10 @@ impl Daemon for Neap {
         if is_recent(self.program(node, files.life))? {
             config.insert("kernel_relay".into(), self.0.kernel_relay.into());
             config.insert("ranges".into(), hosts::RANGES[..1 + usize::from(lab.with_ipv4)].to_vec().into());
+            if let Some(Directory { policy, signer }) = &lab.directory {
+                config.insert("policy_keys".into(), vec![signer.as_str()].into());
+                fs::write(Path::new(&files.state).join(POLICY_FILE), policy)?;
+            }
         }
         if let Some(wiretap) = &lab.wiretap {
             wiretap.write_private_key(node, &files.key)?;

@@ -31,14 +31,16 @@ use super::crowding;
 use super::findings::Finding;
 use super::in_flight::{Frame, InFlight, LONGEST_FRAME};
 use super::lab::Lab;
-use super::packet::{HEADERS, Kind, Marker, TRIAL_FLOW, Timing, Trail, classify, classify_opened, unpadded};
+use super::packet::{
+    HEADERS, Kind, Marker, TRIAL_FLOW, Timing, Trail, UDP, classify, classify_opened, starts_ipv6, unpadded,
+};
 use super::parts::transport::Outgoing;
 use super::paths::Known;
 use super::records::{Outbox, Seen};
 use super::stays::Sending;
 use super::sys::priority;
 use super::tallies::ShaperTally;
-use super::wiretap::Entered;
+use super::wiretap::{Entered, is_visit};
 
 /// A packet waits half of this on average to be read, and as long again to be written, unless the shaper is seated.
 pub const TICK: Nanos = 100_000;
@@ -54,6 +56,8 @@ struct Direction<'a> {
     pipe: Pipe,
     in_flight: VecDeque<InFlight>,
     load: Load,
+    /// Of a possible tunnel: from when its use is to be reported again.
+    next_use: Option<Nanos>,
     sending: Sending,
     copies: CopyReader,
 }
@@ -114,6 +118,7 @@ impl<'a> Shaper<'a> {
                 pipe: lab.uplinks.underlay.pipe(*network.params(dir)),
                 in_flight: VecDeque::new(),
                 load: Load::default(),
+                next_use: scenario.is_possible(dir).then_some(0),
                 sending: Sending::default(),
                 copies: CopyReader::default(),
             });
@@ -238,6 +243,13 @@ impl<'a> Shaper<'a> {
         }
 
         if let Some(zero) = lab.clock.zero().filter(|&zero| zero <= now) {
+            if direction.next_use.is_some_and(|due| now >= due)
+                && starts_ipv6(packet, UDP)
+                && !is_visit(packet)
+            {
+                direction.next_use = Some(now + SECOND);
+                self.outbox.push(now, Finding::InUse { dir: direction.dir as u32 });
+            }
             direction.load.packets += 1;
             direction.load.bytes += packet.len() as u64;
             direction.load.waited += waited;

@@ -45,7 +45,7 @@ struct End {
 pub enum Entered {
     /// Where the datagram that was sealed now lies in the packet. It may be changed.
     Opened(Range<usize>),
-    /// A handshake message or a keepalive.
+    /// A handshake message, a keepalive or a visit.
     Overhead,
     /// It was not for the tunnel's keys, and the far daemon would have dropped it too.
     Refused,
@@ -54,6 +54,11 @@ pub enum Entered {
 
 fn message(packet: &[u8]) -> Option<Packet<'_>> {
     Tunn::parse_incoming_packet(packet.get(HEADERS..).filter(|_| starts_ipv6(packet, UDP))?).ok()
+}
+
+/// Whether the packet belongs to a visit, which is WireGuard with a mark. The lab passes those on unread.
+pub fn is_visit(packet: &[u8]) -> bool {
+    starts_ipv6(packet, UDP) && matches!(packet.get(HEADERS..), Some([1..=4, 1, 0, 0, ..]))
 }
 
 impl Wiretap {
@@ -90,6 +95,7 @@ impl Wiretap {
     /// Takes a packet as it enters a tunnel. A transport message is opened in place.
     pub fn enter(&self, dir: DirIx, packet: &mut [u8], scratch: &mut [u8]) -> Entered {
         let is_data = match message(packet) {
+            None if is_visit(packet) => return Entered::Overhead,
             None => return Entered::NotWireGuard,
             Some(Packet::HandshakeInit(_)) => return Entered::Overhead,
             Some(message) => matches!(message, Packet::PacketData(_)),

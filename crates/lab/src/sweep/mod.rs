@@ -98,7 +98,9 @@ fn tabulate(harms: &[Harm], has_bulk: bool) -> String {
 
 pub fn sweep(args: &Args) -> Result<ExitCode> {
     let context = || args.scenario.display().to_string();
-    let file = ScenarioFile::read(&args.scenario).with_context(context)?;
+    let mut file = ScenarioFile::read(&args.scenario).with_context(context)?;
+    // A sweep is over before any tunnel could be found, and plays none of the file's events.
+    (file.possible, file.discover, file.events) = Default::default();
     let seen_mbit = |it: &TunnelEntry| match it.guessed {
         Some(true) => it.seen_mbit.unwrap_or([Some(0.0); 2]),
         _ => [None; 2],

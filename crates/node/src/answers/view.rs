@@ -1,6 +1,7 @@
 //! The whole node, to read. The other files here add what each kind of answer gathers from it.
 
 use crate::context::Context;
+use crate::finding::Finding;
 use crate::host::HostView;
 use crate::peers::Peers;
 use crate::policy::Policies;
@@ -14,6 +15,7 @@ pub struct View<'a> {
     pub prefixes: &'a Prefixes,
     pub policies: &'a Policies,
     pub sealing: &'a Sealing,
+    pub finding: &'a Finding,
     pub host: &'a HostView,
     pub records: &'a Records,
     pub sla: &'a Sla,

@@ -1,4 +1,4 @@
-//! Keeps the peers as the configuration has them.
+//! Keeps the peers as the configuration has them, together with those of the found tunnels.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use neap_api::text::Plain;
 use neap_api::units::MBIT;
 use neap_config::{Config, MAX_PEERS, PeerConfig, PeerKind};
-use neap_core::{LinkId, LocalNames, Router, Time};
+use neap_core::{LinkId, LocalNames, NodeId, Router, Time};
 use neap_packet::path::unmapped;
 use neap_packet::sizing::Sizing;
 use neap_plane::{LinkMeter, MarkTests};
@@ -46,8 +46,16 @@ fn can_go_on(config: &Config, peer: &Peer, new: &PeerKind) -> bool {
 impl Peers {
     /// Updates the peers that the configuration still has. One whose interface, or whose ends and one of whose keys, are
     /// still there keeps its link.
-    pub fn match_config(&mut self, cx: &mut Context, now: Time) -> Difference {
-        for name in self.saved.follow_peers(&cx.config.peers) {
+    pub fn match_config(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        found: BTreeMap<NodeId, PeerConfig>,
+    ) -> Difference {
+        self.found = found.iter().map(|(&far, peer)| (peer.name.clone(), far)).collect();
+        self.saved.found = found.keys().copied().collect();
+        let all = Vec::from_iter(cx.config.peers.iter().cloned().chain(found.into_values()));
+        for name in self.saved.follow_peers(&all) {
             let name = Plain(&name);
             tracing::warn!("{name}: its drain has ended, as the configuration no longer has that peer");
         }
@@ -58,11 +66,11 @@ impl Peers {
                 (config.encryption.key.clone().map(HandshakeGuard::new), true);
         }
         let mut wanted = BTreeMap::new();
-        for peer in &config.peers {
+        for peer in &all {
             let keys = peer.kind.keys().into_iter().map(Some).chain([None]);
             wanted.extend(keys.map(|key| (peer.kind.with_key(key), peer)));
         }
-        let named = BTreeMap::from_iter(config.peers.iter().map(|peer| (&peer.name, peer)));
+        let named = BTreeMap::from_iter(all.iter().map(|peer| (&peer.name, peer)));
         let mut staying = BTreeSet::new();
         let (mut leaving, mut readdressed) = (Vec::new(), Vec::new());
         for peer in self.peers.iter_mut().filter(|peer| !matches!(peer.way, Way::Removed)) {
@@ -90,7 +98,7 @@ impl Peers {
             }
         }
         readdressed.into_iter().for_each(|link| self.moved(link));
-        let new = config.peers.iter().filter(|peer| !staying.contains(&peer.name));
+        let new = all.iter().filter(|peer| !staying.contains(&peer.name));
         Difference { leaving, new: new.cloned().collect() }
     }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use neap_api::text::Plain;
 use neap_config::keys::PublicKey;
 use neap_config::{Bind, PeerKind};
-use neap_core::{LinkId, Router, Span, Time};
+use neap_core::{LinkId, NodeId, Router, Span, Time};
 use neap_host::Interface;
 use neap_packet::RateLimit;
 use neap_packet::path::Path;
@@ -63,6 +63,8 @@ pub struct Peers {
     /// Indexed by link, as the meters are.
     peers: Vec<Peer>,
     meters: Vec<Arc<LinkMeter>>,
+    /// The far ends of the found tunnels, by their peers' names.
+    found: BTreeMap<String, NodeId>,
     serial: u64,
     /// The forwarding plane's copy is out of date.
     changed: bool,
@@ -99,6 +101,7 @@ impl Peers {
         Self {
             peers: Vec::new(),
             meters: Vec::new(),
+            found: BTreeMap::new(),
             serial: 0,
             changed: false,
             device,
@@ -136,6 +139,16 @@ impl Peers {
 
     pub fn iter(&self) -> impl Iterator<Item = (LinkId, &Peer)> {
         (0..).map(LinkId).zip(&self.peers).filter(|(_, peer)| !matches!(peer.way, Way::Removed))
+    }
+
+    /// The link's far end, if it is a found tunnel.
+    pub fn found_end(&self, link: LinkId) -> Option<NodeId> {
+        self.found.get(&self.get(link).name).copied()
+    }
+
+    /// The found tunnels' far ends and links.
+    pub fn found(&self) -> impl Iterator<Item = (NodeId, LinkId)> {
+        self.iter().filter_map(|(link, _)| Some((self.found_end(link)?, link)))
     }
 
     fn iter_mut(&mut self) -> impl Iterator<Item = (LinkId, &mut Peer)> {

@@ -10,6 +10,7 @@
 mod catch_up;
 mod fetch;
 mod neighbour;
+mod resolver;
 mod rounds;
 mod sending;
 mod summary;
@@ -32,9 +33,10 @@ use neap_tunnel::VisitMessage;
 use self::catch_up::CatchUp;
 use self::fetch::Fetch;
 use self::neighbour::Neighbour;
+pub use self::resolver::Resolver;
 use self::sending::Sending;
 use self::summary::{is_own, piece, summary};
-pub use self::visits::Visits;
+pub use self::visits::{Heard, Visits};
 use crate::context::Context;
 use crate::interface::Output;
 use crate::peers::Peers;
@@ -77,7 +79,7 @@ pub struct Policies {
     /// The fetched policy that the caller is checking, and the link that it came by, unless a visit brought it.
     checking: Option<(Option<LinkId>, Fetch)>,
     sending: Sending,
-    visits: Visits,
+    pub visits: Visits,
     refused: Option<Refused>,
     /// The digest of the policy that was last written to the disk, and how that went.
     stored: Option<(u64, Result<(), String>)>,
@@ -498,10 +500,14 @@ impl Policies {
         }
     }
 
-    pub fn take_visit(&mut self, cx: &Context, now: Time, peers: &mut Peers, message: &VisitMessage) {
-        if let Some(guard) = peers.handshake_guard() {
-            self.visits.receive(now, guard, &cx.config, message);
-        }
+    pub fn take_visit(
+        &mut self,
+        cx: &Context,
+        now: Time,
+        peers: &mut Peers,
+        message: &VisitMessage,
+    ) -> Option<Heard> {
+        self.visits.receive(now, peers.handshake_guard()?, &cx.config, message)
     }
 
     fn pay_visits(&mut self, cx: &mut Context, now: Time, peers: &mut Peers) {
@@ -512,11 +518,15 @@ impl Policies {
             self.visits.call_back(now, guard, &cx.config, key, path);
         }
         self.visits.advance(now, guard, &cx.config, &cx.routed);
+        self.send_visits(cx);
+        self.next_visit = self.visits.deadline();
+        peers.seed_addresses = self.visits.seed_addresses();
+    }
+
+    pub fn send_visits(&mut self, cx: &mut Context) {
         for (message, path) in self.visits.take_outbox() {
             cx.out.transmit(Via::Bare(LinkId(0), path), message);
         }
-        self.next_visit = self.visits.deadline();
-        peers.seed_addresses = self.visits.seed_addresses();
     }
 
     /// The neighbours that are not asked for the policy would otherwise take this node for one that refuses it.

@@ -11,14 +11,11 @@ use neap_config::keys::PublicKey;
 use neap_config::policy::Directory;
 use neap_config::{Config, Endpoint};
 use neap_core::{NodeId, Span, Time};
-use neap_packet::path::mapped;
-use neap_tunnel::Lookup;
+
+use super::resolver::Resolver;
 
 /// Each round has one call to a seed, and one to another node of the directory, as the seeds may be gone.
 pub const ROUND: Span = Span::secs(1);
-const LOOK_FOR_ADDRESSES_EVERY: Span = Span::millis(50);
-/// Bounds the names that wait for a silent resolver.
-const MOST_LOOKUPS: usize = 8;
 
 #[derive(Default)]
 pub struct Rounds {
@@ -28,8 +25,7 @@ pub struct Rounds {
     last_called: Option<NodeId>,
     /// How many nodes were reached when the last round was due.
     reached: Option<usize>,
-    lookups: BTreeMap<PublicKey, Lookup>,
-    next_look: Time,
+    resolver: Resolver,
     /// Where the seeds that have names were last found.
     pub seeds: BTreeMap<PublicKey, Vec<SocketAddrV6>>,
 }
@@ -42,30 +38,13 @@ impl Rounds {
         config: &Config,
         routed: &BTreeSet<NodeId>,
     ) -> Vec<(PublicKey, SocketAddrV6)> {
-        let mut calls = Vec::new();
         if now >= self.next {
             self.next = now + ROUND;
             for (key, endpoint) in self.callees(config, routed) {
-                if let Some(address) = endpoint.literal() {
-                    calls.push((key, mapped(address)));
-                } else if self.lookups.len() < MOST_LOOKUPS && !self.lookups.contains_key(&key) {
-                    self.lookups.extend(Lookup::start(endpoint, true).map(|it| (key, it)));
-                }
+                self.resolver.ask(key, endpoint);
             }
         }
-        self.next_look = now + LOOK_FOR_ADDRESSES_EVERY;
-        self.lookups.retain(|&key, lookup| {
-            let Some(answer) = lookup.take_answer() else { return true };
-            // A name's IPv4 and IPv6 addresses are tried together, as either may not work from here.
-            let all = answer.unwrap_or_default();
-            let (v4, v6): (Vec<SocketAddrV6>, _) =
-                all.iter().partition(|it| it.ip().to_ipv4_mapped().is_some());
-            self.seeds.insert(key, all);
-            calls.extend(
-                [v4, v6].iter().filter_map(|all| Some((key, *all.get(self.count.checked_rem(all.len())?)?))),
-            );
-            false
-        });
+        let calls = self.resolver.poll(now, self.count, |key, all| _ = self.seeds.insert(key, all));
         self.seeds.retain(|key, _| config.seeds.iter().flatten().any(|it| it.key == *key));
         calls
     }
@@ -99,6 +78,6 @@ impl Rounds {
     }
 
     pub fn deadline(&self) -> Time {
-        if self.lookups.is_empty() { self.next } else { self.next.min(self.next_look) }
+        self.next.min(self.resolver.deadline())
     }
 }

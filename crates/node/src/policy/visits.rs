@@ -3,6 +3,8 @@
 //! A node that may be left out calls others for a visit. The two say which policy they hold, and the one that is behind
 //! fetches the other's. A policy is signed, so it is taken from anyone. It is given only to the keys in its directory.
 //! The router knows nothing of a visit, so none brings a route, or lets a node in.
+//!
+//! The finder of tunnels makes visits too. Those say nothing of the policy, and their frames are handed on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -30,9 +32,20 @@ struct Open {
     heard: Time,
     /// The other node is a seed, or in the directory.
     is_known: bool,
+    is_for_finder: bool,
     /// The other node's policy, while that is newer and no fetch of it has begun.
     offer: Option<PolicySummary>,
     fetch: Option<Fetch>,
+}
+
+/// What a visit has brought for the finder, from a node that has proved its key.
+pub struct Heard {
+    /// The number by which to [answer](Visits::send).
+    pub visit: u8,
+    pub key: PublicKey,
+    pub path: Path,
+    /// Without one, the node has just taken the finder's call.
+    pub frame: Option<Vec<u8>>,
 }
 
 pub struct Visits {
@@ -84,17 +97,26 @@ impl Visits {
         guard: &mut HandshakeGuard,
         config: &Config,
         message: &VisitMessage,
-    ) {
-        let Some(own) = summary(config) else { return };
+    ) -> Option<Heard> {
+        let own = summary(config)?;
         let Some(number) = message.number() else {
             let number = self.free_number();
-            return Visit::answer(guard, now, number, message)
-                .into_iter()
-                .for_each(|it| self.begin(now, config, it));
+            self.begin(now, config, Visit::answer(guard, now, number, message)?);
+            return None;
         };
-        let Some(open) = self.open.get_mut(&number) else { return };
-        let Some(datagram) = open.visit.open(message) else { return };
+        let open = self.open.get_mut(&number)?;
+        let datagram = open.visit.open(message)?;
         open.heard = now;
+        open.is_for_finder |= neap_finder::is_frame(&datagram);
+        if open.is_for_finder {
+            let (Visit { key, path, .. }, frame) = (&open.visit, Some(datagram).filter(|it| !it.is_empty()));
+            return (!is_revoked(config, key)).then_some(Heard {
+                visit: number,
+                key: *key,
+                path: *path,
+                frame,
+            });
+        }
         // A node that would not be given the policy is told only its version, so that it does not ask in vain.
         let told = if is_listed(config, &open.visit.key) {
             own
@@ -119,6 +141,26 @@ impl Visits {
             _ => {}
         }
         self.newest_told = self.newest_told.max(open.offer.map(|it| it.version));
+        None
+    }
+
+    pub fn call_for_finder(
+        &mut self,
+        now: Time,
+        guard: &HandshakeGuard,
+        config: &Config,
+        key: PublicKey,
+        path: Path,
+    ) {
+        self.call(now, guard, config, key, path);
+        self.open.entry(self.last_number).and_modify(|it| it.is_for_finder = true);
+    }
+
+    /// Sends one of the finder's frames.
+    pub fn send(&mut self, visit: u8, frame: &[u8]) {
+        if let Some(Open { visit, .. }) = self.open.get_mut(&visit) {
+            self.outbox.extend(visit.seal(frame).map(|it| (it, visit.path)));
+        }
     }
 
     /// Where the seeds that have names were last found.
@@ -151,7 +193,7 @@ impl Visits {
     }
 
     fn is_visiting(&self, now: Time, key: PublicKey) -> bool {
-        self.open.values().any(|it| it.visit.key == key && now - it.heard < ROUND / 2)
+        self.open.values().any(|it| it.visit.key == key && !it.is_for_finder && now - it.heard < ROUND / 2)
     }
 
     fn call(&mut self, now: Time, guard: &HandshakeGuard, config: &Config, key: PublicKey, path: Path) {
@@ -180,7 +222,10 @@ impl Visits {
             is_listed(config, &visit.key) || config.seeds.iter().flatten().any(|it| it.key == visit.key);
         let is_known = is_known && !is_revoked(config, &visit.key);
         self.outbox.push((message, visit.path));
-        self.open.insert(self.last_number, Open { visit, heard: now, is_known, offer: None, fetch: None });
+        self.open.insert(
+            self.last_number,
+            Open { visit, heard: now, is_known, is_for_finder: false, offer: None, fetch: None },
+        );
     }
 
     /// The node holds another policy, so what others have asked for is void.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv6Addr, SocketAddrV6};
 
 use neap_config::{Bind, PeerConfig, PeerKind};
+use neap_core::NodeId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -16,6 +17,9 @@ pub struct SavedPeers {
     pub paths: BTreeMap<String, KnownPath>,
     /// Which tunnel each name stood for.
     pub peers: BTreeMap<String, KnownPeer>,
+    /// The nodes to which there are found tunnels.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub found: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod directory;
 mod exits;
+mod found;
 mod harm;
 mod lasting;
 mod runbooks;

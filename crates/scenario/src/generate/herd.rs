@@ -54,9 +54,6 @@ impl Herd {
         let each_mbit = total_mbit / flows as f64;
         let mut to_a_sink = |source| flow(source, sinks.choose(&mut rng).expect("a sink"), each_mbit);
         Ok(ScenarioFile {
-            format: None,
-            hosts: Vec::new(),
-            shared_bursts: Vec::new(),
             name: format!("herd-{senders}"),
             about: format!(
                 "{total_mbit} Mbit/s lose their tunnel, and must spread over {roads} of {ROAD_MBIT}."
@@ -67,6 +64,7 @@ impl Herd {
             events: vec![on_tunnel(CUT_AT_S, Verb::Cut, &tunnels[0])],
             nodes: [exits, entries, sources, sinks].concat(),
             tunnels,
+            ..ScenarioFile::default()
         })
     }
 }

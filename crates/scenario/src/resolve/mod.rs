@@ -33,9 +33,13 @@ impl ScenarioFile {
             entry("shared_bursts", index, resolver.underlay.add_shared_bursts(bursts, self.seed))?;
         }
         for (index, tunnel) in self.tunnels.iter().enumerate() {
-            entry("tunnels", index, resolver.add_tunnel(tunnel))?;
+            entry("tunnels", index, resolver.add_tunnel(tunnel, false))?;
             entry("tunnels", index, resolver.underlay.check_uplinks(index, 0))?;
         }
+        for (index, tunnel) in self.possible.iter().enumerate() {
+            entry("possible", index, resolver.add_possible(tunnel))?;
+        }
+        let discover = self.discover()?;
         let flows = self.flows.iter().enumerate().map(|(i, flow)| entry("flows", i, resolver.flow(flow)));
         let flows = flows.collect::<Checked<_>>()?;
 
@@ -57,8 +61,37 @@ impl ScenarioFile {
         let uplinks = underlay.into_uplinks();
         nodes.iter_mut().for_each(|node| node.links.sort_unstable());
         let (name, seed) = (self.name.clone(), self.seed);
-        Ok(Scenario { name, seed, duration, scale: 1.0, hosts, nodes, tunnels, uplinks, flows, events }
-            .with_duration(duration))
+        Ok(Scenario {
+            name,
+            seed,
+            duration,
+            scale: 1.0,
+            hosts,
+            nodes,
+            tunnels,
+            discover,
+            uplinks,
+            flows,
+            events,
+        }
+        .with_duration(duration))
+    }
+
+    fn discover(&self) -> Checked<Option<Discover>> {
+        if self.possible.is_empty() {
+            let useless = |_| {
+                Err(Error::new("discover", "goes with `possible`; list some tunnels there, or remove it"))
+            };
+            return self.discover.map_or(Ok(None), useless);
+        }
+        let file::DiscoverEntry { least_gain_ms, most } = self.discover.unwrap_or_default();
+        let gain_ms =
+            least_gain_ms.map(|ms| within("discover.least_gain_ms", ms, 0.5..=1000.0)).transpose()?;
+        most.map(|most| within("discover.most", most.into(), 0.0..=1024.0)).transpose()?;
+        Ok(Some(Discover {
+            least_gain: gain_ms.map(|ms| from_seconds(ms / 1e3)),
+            most: most.map(usize::from),
+        }))
     }
 
     fn check_size(&self) -> Checked<()> {
@@ -74,6 +107,7 @@ impl ScenarioFile {
             ("nodes", self.nodes.len(), file::MAX_NODES),
             ("shared_bursts", self.shared_bursts.len(), file::MAX_TUNNELS),
             ("tunnels", self.tunnels.len(), file::MAX_TUNNELS),
+            ("possible", self.possible.len(), file::MAX_TUNNELS),
             ("flows", self.flows.len(), file::MAX_FLOWS),
             ("events", self.events.len(), file::MAX_EVENTS),
         ] {
@@ -127,6 +161,7 @@ impl<'a> Resolver<'a> {
             clock_drift_ppm,
             transit,
             drained,
+            discover: node.discover.unwrap_or(true),
             links: vec![],
             host: node.host.as_deref().map(|name| self.host(name)).transpose()?,
         });
@@ -148,7 +183,23 @@ impl<'a> Resolver<'a> {
         Ok(pair)
     }
 
-    fn add_tunnel(&mut self, tunnel: &'a TunnelEntry) -> Checked<()> {
+    /// Leaves out a path between two nodes that have a tunnel, so that `possible` may list the whole mesh.
+    fn add_possible(&mut self, tunnel: &'a TunnelEntry) -> Checked<()> {
+        let (a, b) = self.pair(["a", "b"], [Some(&tunnel.a), Some(&tunnel.b)])?;
+        if tunnel.name.is_some() {
+            return Err(Error::new("name", "is for parallel tunnels, and none is ever found; remove it"));
+        }
+        if self.by_ends.get(&(a, b, None)).is_some_and(|dir| self.tunnels[dir / 2].is_possible) {
+            return Err(Error::new("b", "an earlier entry joins these nodes; list each pair once"));
+        }
+        if self.parallel.contains_key(&(a.min(b), a.max(b))) {
+            return Ok(());
+        }
+        self.add_tunnel(tunnel, true)?;
+        self.underlay.check_uplinks(self.tunnels.len() - 1, 0)
+    }
+
+    fn add_tunnel(&mut self, tunnel: &'a TunnelEntry, is_possible: bool) -> Checked<()> {
         let (a, b) = self.pair(["a", "b"], [Some(&tunnel.a), Some(&tunnel.b)])?;
         let (dir, name) = (2 * self.tunnels.len(), tunnel.name.as_deref());
         name.map(|name| check_name("name", name)).transpose()?;
@@ -170,6 +221,7 @@ impl<'a> Resolver<'a> {
             b,
             name: tunnel.name.clone(),
             nth,
+            is_possible,
             params: self.underlay.add(tunnel)?,
         });
         Ok(())

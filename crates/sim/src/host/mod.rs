@@ -4,6 +4,7 @@
 //! leaves in [`Note`]s. A node that is on a host takes its turns in [`threads`]. Any other's take no time.
 
 mod costs;
+mod finding;
 mod machine;
 mod seat;
 mod sockets;
@@ -13,8 +14,8 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 
 use neap_core::{
-    Arrival, Condition, DownReason, Event, Law, LinkId, MAX_NAME, NodeId, Rate, Record, Router, Table,
-    can_wait, is_control,
+    Arrival, Condition, DownReason, Event, Law, LinkId, MAX_NAME, NodeId, Record, Router, Table, can_wait,
+    is_control,
 };
 use neap_judge::Heard;
 use neap_judge::terms::ABSENCE;
@@ -23,6 +24,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 pub use self::costs::steady_load;
+pub use self::finding::Finding;
 pub use self::machine::Machine;
 use self::machine::{OnMachine, Role};
 pub use self::seat::Seat;
@@ -79,6 +81,8 @@ pub enum Note {
         changes: TableChanges,
     },
     DeclaredDead(DirIx),
+    /// Whether the sender of a direction has a found tunnel there.
+    Found(DirIx, bool),
     /// A pause has left the node with nothing that it may trust.
     Returned(NodeIx),
     /// A node that has restarted or returned has fresh announcements from the far end of its direction.
@@ -197,7 +201,7 @@ impl Group {
         while let Some((now, (index, wake))) = self.events.next_before(limit) {
             let node = || &self.nodes[usize::from(index)];
             match wake {
-                Wake::FirstStart => self.start_process(now, index, &[], 0.0, env),
+                Wake::FirstStart => self.start_process(now, index, 0.0, env),
                 Wake::Timer if node().timer != now => {}
                 Wake::Packet if node().last_run >= now - WAKE_LATENCY => {}
                 Wake::Read => self.wake_forwarding(now, index, env),
@@ -224,14 +228,7 @@ impl Group {
         self.nodes[usize::from(to.index)].post(inbound);
     }
 
-    pub fn start_process(
-        &mut self,
-        now: Nanos,
-        index: u16,
-        capacities: &[Option<Rate>],
-        clock_offset_s: f64,
-        env: &Environment,
-    ) {
+    pub fn start_process(&mut self, now: Nanos, index: u16, clock_offset_s: f64, env: &Environment) {
         let node = &mut self.nodes[usize::from(index)];
         node.discard_until(now);
         node.seat.iter_mut().for_each(|seat| seat.restart(now));
@@ -248,13 +245,15 @@ impl Group {
             prepare(&mut router);
         }
         for (number, link) in node.links.iter_mut().enumerate() {
-            let id = router.add_link(local, capacities.get(number).copied().flatten());
-            assert_eq!(id.index(), number, "links are numbered from zero");
-            (link.heard_life, link.narrow) = (0, <_>::default());
-            link.counts.restart(link.wire.sent(now));
+            link.is_added = false;
+            if !env.scenario.is_possible(link.dir as DirIx) {
+                router.add_link_as(local, LinkId(number as u16), node.disk.get(number).copied().flatten());
+                link.add(now);
+            }
         }
-        node.handover.resume_dead(&mut router, now);
         (node.router, node.size_probes) = (Some(router), <_>::default());
+        node.start_finder(now, env.scenario, &mut self.notes);
+        node.router.iter_mut().for_each(|router| node.handover.resume_dead(router, now));
         node.life += 1;
         node.ports_before_pause = None;
         node.gate = (node.life > 1).then(|| Gate::new(node.links.len()));
@@ -266,6 +265,7 @@ impl Group {
         let capacities = node.learned_capacities(now);
         let Some(router) = node.router.take() else { return };
         self.totals.add_counters(router.counters());
+        node.finding.end_process();
         (node.disk, node.table_version, node.paused, node.leaving) = (capacities, None, false, false);
         self.notes
             .push((now, Note::Published { node: node.at, table: None, changes: TableChanges::default() }));
@@ -295,6 +295,7 @@ impl Group {
     fn take_turn(&mut self, now: Nanos, index: u16, env: &Environment) {
         self.totals.wakes += 1;
         receive_and_advance(now, &mut self.nodes[usize::from(index)], env.meters, &mut self.notes);
+        self.find(now, index, env);
         self.publish(now, index, env);
         self.transmit(now, index, env);
         self.sleep(now, index);
@@ -405,7 +406,7 @@ impl Group {
             node.handover.save_dead(router, node.links.len(), (now, node.clock.read(now)));
             return self.end_process(now, index);
         }
-        let due = node.clock.when(router.deadline()).max(now + WAKE_LATENCY);
+        let due = node.clock.when(router.deadline().min(node.finding.deadline())).max(now + WAKE_LATENCY);
         if std::mem::replace(&mut node.timer, due) != due {
             self.events.add(due, (index, Wake::Timer));
         }
@@ -421,6 +422,13 @@ fn receive_and_advance(now: Nanos, node: &mut Node, meters: &Meters, notes: &mut
     let first_note = notes.len();
     let read_until = node.seat.as_ref().map_or(now, |seat| seat.read_until);
     while let Some((arrived, link, control)) = node.next_control(read_until) {
+        if neap_finder::is_frame(&control.bytes) {
+            node.finding.arrived.push((link, control.bytes));
+            continue;
+        }
+        if !node.links[link.index()].is_added {
+            continue;
+        }
         node.links[link.index()].heard_life = control.sender_life;
         if node.seat.is_some() {
             node.work_ns += costs::RECEIVE + costs::updates(&control.bytes);

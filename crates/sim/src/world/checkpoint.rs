@@ -3,8 +3,10 @@
 //! Starting 900 routers and letting their flows find room is most of a short run's work, and is done only once.
 //! Each future has a copy of every router, queue and packet in flight, and a judge and tracers of its own.
 
+use std::collections::BTreeSet;
+
 use neap_judge::{Judge, Report, Setup};
-use neap_scenario::{Event, Nanos, Scenario};
+use neap_scenario::{DirIx, Event, Nanos, Scenario};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -24,6 +26,7 @@ pub struct Checkpoint<'a> {
     now: Nanos,
     fleet: Fleet,
     busy: WorkList,
+    found: BTreeSet<DirIx>,
     tables: Tables<'a>,
     fluid: Fluid<'a>,
     sessions: Sessions,
@@ -32,10 +35,10 @@ pub struct Checkpoint<'a> {
 
 impl<'a> Checkpoint<'a> {
     pub(crate) fn new(world: World<'a, '_>, setup: Setup) -> Self {
-        let World { pool, now, fleet, busy, tables, fluid, sessions, restless, .. } = world;
+        let World { pool, now, fleet, busy, found, tables, fluid, sessions, restless, .. } = world;
         assert!(pool.env.scenario.events.is_empty(), "a future's judge knows of no earlier event");
         pool.stop();
-        Self { env: &pool.env, setup, now, fleet, busy, tables, fluid, sessions, restless }
+        Self { env: &pool.env, setup, now, fleet, busy, found, tables, fluid, sessions, restless }
     }
 
     /// Plays on with one thread. The checkpoint is time 0 of the `events`, and the flows that run then go on.
@@ -52,6 +55,7 @@ impl<'a> Checkpoint<'a> {
                 zero: self.now,
                 notes: Vec::new(),
                 busy: self.busy.clone(),
+                found: self.found.clone(),
                 tables: self.tables.clone(),
                 fluid: self.fluid.fork(meters),
                 sessions: self.sessions.clone(),
@@ -65,6 +69,9 @@ impl<'a> Checkpoint<'a> {
                 invalid: Vec::new(),
             };
             world.judge.converged(self.now);
+            for dir in self.found.iter().filter(|&dir| self.found.contains(&(dir ^ 1))) {
+                world.judge.tunnel_found(0, dir / 2, true);
+            }
             (0..self.fluid.flows.len())
                 .filter(|&flow| self.fluid.flows[flow].running)
                 .for_each(|flow| world.report_path(flow));

@@ -92,14 +92,14 @@ impl World<'_, '_> {
             let (sender, link) = self.fleet.sender(dir);
             sender.links[link].restarted = true;
         }
-        let capacities = match disk {
-            Disk::Kept => self.fleet[at].disk.clone(),
-            Disk::Old => self.fleet[at].disk_at_zero.clone(),
-            Disk::Empty => Vec::new(),
-        };
+        let node = &mut self.fleet[at];
+        if disk != Disk::Kept {
+            node.disk = if disk == Disk::Old { node.disk_at_zero.clone() } else { Vec::new() };
+            node.finding.kept.clear();
+        }
         let now = self.now;
         self.with_node(at, |group, index, env| {
-            group.start_process(now, index, &capacities, clock_offset_s, env);
+            group.start_process(now, index, clock_offset_s, env);
         });
     }
 

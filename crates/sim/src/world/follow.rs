@@ -46,6 +46,7 @@ impl World<'_, '_> {
             match note {
                 Note::Published { node, table, changes } => self.publish(node, table, changes),
                 Note::DeclaredDead(dir) => self.judge.link_down(dir, time),
+                Note::Found(dir, has_it) => self.follow_found(dir, has_it),
                 Note::Returned(node) => self.judge.node_returned(node, time),
                 Note::Heard(dir, heard) => self.judge.heard(dir, time, heard),
                 Note::Offered(node) => self.judge.offered_transit(node, time),
@@ -61,6 +62,17 @@ impl World<'_, '_> {
         self.notes = notes;
         self.catch_up(self.front);
         self.settle_flows();
+    }
+
+    /// A found tunnel is open while both its ends have it.
+    fn follow_found(&mut self, dir: DirIx, has_it: bool) {
+        let is_news = if has_it { self.found.insert(dir) } else { self.found.remove(&dir) };
+        if is_news && self.found.contains(&(dir ^ 1)) {
+            self.judge.tunnel_found(self.time(), dir / 2, has_it);
+            let (near, far) =
+                (&self.scenario.nodes[self.scenario.ends(dir).0].name, self.scenario.far_name(dir));
+            self.trace_line(&format!("{} {near} - {far}", if has_it { "opened" } else { "closed" }));
+        }
     }
 
     /// Moves the present to `limit`. On the way, tracers fly and flows start and stop.

@@ -12,6 +12,8 @@ mod restless;
 mod samples;
 mod tracer;
 
+use std::collections::BTreeSet;
+
 use neap_judge::{Judge, Report};
 use neap_scenario::{DirIx, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
 use rand::SeedableRng;
@@ -73,6 +75,8 @@ pub struct World<'a, 'o> {
     pub notes: Vec<(Nanos, Note)>,
     /// Directions whose queue is in use.
     pub busy: WorkList,
+    /// The directions whose senders have found tunnels there.
+    found: BTreeSet<DirIx>,
     pub tables: Tables<'a>,
     pub fluid: Fluid<'a>,
     pub sessions: Sessions,
@@ -111,6 +115,7 @@ impl<'a, 'o> World<'a, 'o> {
             zero: 0,
             notes: Vec::new(),
             busy: WorkList::new(scenario.dirs()),
+            found: BTreeSet::new(),
             tables: Tables::new(scenario),
             fluid: Fluid::new(scenario, pool.env.meters, rng),
             sessions: Sessions::new(side_stream(rng, 2)),

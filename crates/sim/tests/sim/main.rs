@@ -5,6 +5,7 @@ mod checkpoint;
 mod crowds;
 mod false_failures;
 mod faults;
+mod found;
 mod full_streams;
 mod guesses;
 mod health;

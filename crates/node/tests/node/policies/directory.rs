@@ -27,7 +27,7 @@ fn tunnel(a: usize, b: usize) -> String {
 
 impl Fleet {
     /// Any host can reach any other. Only the first `nodes` are in the inventory, and no daemon runs.
-    fn on_hosts(hosts: usize, nodes: usize, tunnels: &[(usize, usize)]) -> Self {
+    pub(super) fn on_hosts(hosts: usize, nodes: usize, tunnels: &[(usize, usize)]) -> Self {
         let mut network = Network::new(hosts, &[]);
         network.connect_hosts(Span::millis(10));
         let inventory = "networks = ['10.9.0.0/24']\n".into();
@@ -50,7 +50,7 @@ impl Fleet {
         fleet
     }
 
-    fn start_up(&mut self, nodes: usize) {
+    pub(super) fn start_up(&mut self, nodes: usize) {
         self.write();
         (1..=nodes).for_each(|node| self.install(node));
         assert_eq!(self.applied("").confirmed.len(), nodes);
@@ -66,7 +66,7 @@ impl Fleet {
     }
 
     /// Nobody can call the node.
-    fn hide(&mut self, node: usize) {
+    pub(super) fn hide(&mut self, node: usize) {
         self.unset(&format!("endpoint = '192.0.2.{node}'\n"));
     }
 
@@ -85,14 +85,14 @@ impl Fleet {
     }
 
     /// Gives the node another key in the inventory, and on its disk for its next reload or start.
-    fn rotate(&mut self, node: usize, seed: u8) {
+    pub(super) fn rotate(&mut self, node: usize, seed: u8) {
         let new = PrivateKey::new([seed; 32]);
         self.inventory =
             self.inventory.replace(&self.network[node].key.public.to_string(), &new.public.to_string());
         self.network[node].key = new;
     }
 
-    fn erase_disk(&mut self, node: usize) {
+    pub(super) fn erase_disk(&mut self, node: usize) {
         (self.network[node].disk.file, self.network[node].disk.policy) = (None, None);
     }
 
@@ -108,7 +108,7 @@ impl Fleet {
 
     /// Starts the node, and checks that the fleet is whole as soon as Repair promises.
     #[track_caller]
-    fn returns(&mut self, node: usize) {
+    pub(super) fn returns(&mut self, node: usize) {
         let began = self.network.now;
         self.network.start(node);
         self.network.converge();

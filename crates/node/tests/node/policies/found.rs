@@ -1,0 +1,154 @@
+//! Fleets with `[discover]`.
+
+use neap_api::control::errand::Errand;
+use neap_api::control::found::Advice;
+use neap_api::control::{Answer, PeerState, Request};
+use neap_core::Span;
+
+use super::Fleet;
+
+const DISCOVER: &str = "[discover]\n";
+
+impl Fleet {
+    /// Node 1 is a hub, and any two hosts are 10 ms apart. So each other pair saves 10 ms by a tunnel.
+    fn star(nodes: usize, more: &str) -> Self {
+        let mut fleet = Self::on_hosts(nodes, nodes, &Vec::from_iter((2..=nodes).map(|spoke| (1, spoke))));
+        fleet.inventory += more;
+        fleet
+    }
+
+    /// Nodes 2 and 3 have found their tunnel, and their routes have taken it.
+    fn with_found_tunnel(edit: impl FnOnce(&mut Self)) -> Self {
+        let mut fleet = Self::star(3, DISCOVER);
+        edit(&mut fleet);
+        fleet.start_up(3);
+        fleet.network.run_for(Span::secs(65));
+        assert_eq!([fleet.found(2), fleet.found(3)], [["node3"], ["node2"]]);
+        fleet.network.until_way_is(2, 3, 3);
+        fleet.network.until_way_is(3, 2, 2);
+        fleet
+    }
+
+    /// The node's found tunnels that are up.
+    fn found(&self, node: usize) -> Vec<String> {
+        let found = self.network.peers(node).into_iter().filter(|it| it.found && it.state == PeerState::Up);
+        found.map(|it| it.interface).collect()
+    }
+
+    fn advice(&mut self, node: usize) -> Advice {
+        match self.network.ask(node, Request::Errand { node: None, errand: Errand::Advice { measure: true } })
+        {
+            Answer::Advice(advice) => advice,
+            _ => panic!("it gave no advice"),
+        }
+    }
+}
+
+#[test]
+fn a_found_tunnel_outlasts_restarts_and_a_new_key_without_loss_and_ends_with_a_revocation() {
+    let mut fleet = Fleet::with_found_tunnel(|_| {});
+    let streams = [fleet.network.stream(2, 3, 100), fleet.network.stream(3, 2, 100)];
+    for node in [2, 3] {
+        fleet.network.restart(node);
+        fleet.network.run_for(Span::secs(1));
+        fleet.network.until_way_is(2, 3, 3);
+    }
+    fleet.rotate(3, 77);
+    fleet.network.reload(3);
+    fleet.applied("");
+    fleet.network.run_for(Span::secs(15));
+    assert_eq!((fleet.network.lost(&streams), fleet.found(2)), (0, vec!["node3".into()]));
+    fleet.set(3, "revoked = true");
+    fleet.applied("--force");
+    assert_eq!(fleet.network.peers(2).len(), 1);
+}
+
+#[test]
+fn a_node_that_nobody_can_call_finds_tunnels_and_gets_them_back_after_losing_its_disk() {
+    let mut fleet = Fleet::with_found_tunnel(|fleet| fleet.hide(3));
+    for node in [2, 3] {
+        fleet.network.crash(node);
+        fleet.erase_disk(node);
+        fleet.returns(node);
+        fleet.network.run_for(Span::secs(65));
+        assert_eq!(fleet.found(2), ["node3"]);
+    }
+}
+
+#[test]
+fn the_tunnels_of_a_node_that_opts_out_are_emptied_before_they_close() {
+    for is_for_all in [false, true] {
+        let mut fleet = Fleet::with_found_tunnel(|fleet| fleet.hide(3));
+        let streams = [fleet.network.stream(2, 3, 100), fleet.network.stream(3, 2, 100)];
+        streams.iter().for_each(|&it| fleet.network[it].every = Span::millis(20));
+        if is_for_all {
+            fleet.unset(DISCOVER)
+        } else {
+            fleet.set(3, "discover = false")
+        }
+        fleet.applied("");
+        fleet.network.run_for(Span::secs(15));
+        assert!(fleet.network.peer(2, "node3").closing);
+        fleet.network.run_for(Span::secs(100));
+        assert_eq!([2, 3].map(|node| fleet.network.peers(node).len()), [1, 1]);
+        assert_eq!(fleet.network.lost(&streams), 0);
+    }
+}
+
+#[test]
+fn a_found_tunnel_that_the_inventory_takes_over_goes_on() {
+    let mut fleet = Fleet::with_found_tunnel(|_| {});
+    fleet.inventory += "[[tunnel]]\na = 'node2'\nb = 'node3'\n";
+    fleet.unset(DISCOVER);
+    fleet.applied("");
+    fleet.network.run_for(Span::secs(30));
+    let peer = fleet.network.peer(2, "node3");
+    assert_eq!((peer.found, peer.downs, peer.routes), (false, 0, 1));
+}
+
+#[test]
+fn apply_counts_on_a_found_tunnel_for_the_moment_but_not_in_place_of_the_inventorys() {
+    let mut fleet = Fleet::with_found_tunnel(|_| {});
+    let whole = fleet.inventory.clone();
+    fleet.unset("[[tunnel]]\na = 'node1'\nb = 'node3'\n");
+    assert!(fleet.refused("").contains("part the fleet"));
+    fleet.inventory = whole;
+    fleet.set_cut(1, 3, true);
+    fleet.network.run_for(Span::secs(15));
+    fleet.set(2, "tags = ['eu']");
+    fleet.applied("");
+    fleet.unset(DISCOVER);
+    assert!(fleet.refused("").contains("part the fleet"));
+    fleet.applied("--force");
+    fleet.network.run_for(Span::secs(200));
+    assert_eq!(fleet.found(2), ["node3"], "it is the only way");
+}
+
+#[test]
+fn no_tunnel_is_found_to_an_endpoint_inside_one_of_the_overlays_networks() {
+    let mut fleet = Fleet::star(3, DISCOVER);
+    fleet.inventory = fleet.inventory.replace("endpoint = '192.0.2.3'", "endpoint = '10.1.0.3'");
+    fleet.inventory.insert_str(0, "ranges = []\n");
+    fleet.inventory = fleet.inventory.replace("b = 'node3'\n", "b = 'node3'\nb_endpoint = '192.0.2.3'\n");
+    fleet.hide(2);
+    fleet.set(1, "config.announce = ['10.1.0.0/24']");
+    fleet.start_up(3);
+    fleet.network.run_for(Span::secs(65));
+    assert_eq!((fleet.network.peers(2).len(), fleet.network.server_of(2, "10.1.0.3")), (1, 1));
+}
+
+#[test]
+fn a_fleet_without_discover_measures_only_when_asked_and_opens_nothing() {
+    let mut fleet = Fleet::star(4, "");
+    fleet.set(4, "discover = false");
+    fleet.start_up(4);
+    assert!(fleet.network.status(2).found.is_none());
+    assert_eq!((1..=4).map(|node| fleet.advice(node).unmeasured).sum::<usize>(), 1);
+    fleet.network.run_for(Span::secs(65));
+    let direct = Vec::from_iter((1..=4).flat_map(|node| fleet.advice(node).direct));
+    assert_eq!(
+        Vec::from_iter(direct.iter().map(|it| [it.delay_ms, it.overlay_ms].map(f64::round))),
+        [[10.0, 20.0]]
+    );
+    assert_eq!(fleet.network.peers(2).len(), 1);
+}
