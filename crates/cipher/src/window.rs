@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, fence};
 
 const BITS: u64 = 32;
@@ -98,7 +98,7 @@ impl ReplayWindow {
         let (window, numbers) = (Self::default(), words_before(*next));
         for number in numbers.clone() {
             let seen = (1 << BITS.min(next - number * BITS)) - 1;
-            window.word(number).store((number / WORDS) << BITS | seen, SeqCst);
+            window.word(number).store((number / WORDS) << BITS | seen, Relaxed);
         }
         for counter in gaps.iter().flat_map(|gap| gap.start.max(numbers.start * BITS)..gap.end.min(*next)) {
             window.word(counter / BITS).fetch_and(!(1 << (counter % BITS)), SeqCst);

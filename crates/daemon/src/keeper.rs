@@ -31,6 +31,7 @@ use nix::sys::socket::{getsockopt, sockopt};
 use nix::sys::stat::fstat;
 use nix::unistd::{Uid, chdir};
 use socket2::{Domain, SockAddr, Socket, Type};
+use zeroize::Zeroizing;
 
 use crate::stop;
 
@@ -64,7 +65,7 @@ impl Notes {
 
 /// What was in the last run's [`Notes`].
 pub struct Inheritance {
-    pub handover: Vec<u8>,
+    pub handover: Zeroizing<Vec<u8>>,
     pub connections: Vec<u8>,
 }
 
@@ -74,7 +75,7 @@ impl Inheritance {
             let (mut file, mut bytes) = (File::from(file), Vec::new());
             file.rewind().and_then(|()| file.read_to_end(&mut bytes)).map(|_| bytes)
         };
-        Ok(Self { handover: read(handover?)?, connections: read(connections?)? })
+        Ok(Self { handover: read(handover?)?.into(), connections: read(connections?)? })
     }
 }
 
@@ -181,6 +182,8 @@ pub fn keep() -> anyhow::Result<()> {
     let notes = [handover?, connections?, attachments?];
     let (mut device, listener) = (File::from(device?), UnixListener::from(listener?));
     let _ = daemon.read(&mut [0]);
+    // The handover may have keys. This fails only as the daemon's own lock does, which has warned of that.
+    let _ = sys::pin(&notes[0]);
     let (gone, was_killed) = (sys::now(), fstat(&notes[0])?.st_size == 0);
     while sys::now() < gone + KEEP_FOR {
         let left = PollTimeout::try_from((gone + KEEP_FOR - sys::now()).0.div_ceil(1000))?;

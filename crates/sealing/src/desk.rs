@@ -14,12 +14,16 @@ use parking_lot::Mutex;
 pub(crate) enum News {
     /// A packet for the node lacks a key, or has taken one that is due to be replaced.
     Demand = 1,
-    /// A packet in the node's name could not be opened, or a call was too old. Nothing shows that the node sent it.
+    /// A packet in the node's name could not be opened. Nothing shows that the node sent it.
     Hint = 2,
     Call = 4,
     Answer = 8,
     /// One of the node's sessions has opened its first packet.
     Confirmation = 16,
+    /// It is a replay, or else the node's clock has been set back.
+    OldCall = 32,
+    /// The node has heard a later call from this one than this one knows of.
+    Reminder = 64,
 }
 
 /// The node's flags that were raised.

@@ -8,6 +8,7 @@ use neap_cipher::Wiped;
 use neap_core::NodeId;
 use parking_lot::Mutex;
 
+use crate::desk::News;
 use crate::keys::Refused;
 use crate::message::{Handshake, Kind, Macs};
 use crate::trust::{OwnKey, PublicKey, Trust};
@@ -67,20 +68,26 @@ impl Door {
         trusted.eq(self.pairings.iter().map(|it| it.keys()))
     }
 
-    /// Keeps the message for the control thread. A newer call takes the place of one that is still there.
-    pub fn admit(&self, kind: Kind, bytes: &[u8]) -> Result<(), Refused> {
+    /// Keeps the message for the control thread, and gives what that is to be told. A newer call takes the place of one that is
+    /// still there.
+    pub fn admit(&self, kind: Kind, bytes: &[u8]) -> Result<Option<News>, Refused> {
         let read = |pairing: &Arc<Pairing>| Some((pairing.macs.read(kind, bytes)?, pairing.clone()));
         let ((message, heard), pairing) = self.pairings.iter().find_map(read).ok_or(Refused::Unauthentic)?;
-        let (mut mail, rank) = (self.mail.lock(), Some((message.stamp, message.attempt)));
+        let (mut mail, Handshake { stamp, attempt, .. }) = (self.mail.lock(), &message);
+        let (stamp, rank, is_reminder) = (*stamp, Some((*stamp, *attempt)), heard > mail.used);
         mail.used = mail.used.max(heard);
-        match kind {
-            Kind::Call if rank > mail.latest => (mail.latest, mail.call) = (rank, Some((pairing, message))),
-            Kind::Answer if mail.awaited == Some(message.stamp) => {
-                (mail.awaited, mail.answer) = (None, Some((pairing, message)));
+        Ok(match kind {
+            Kind::Call if rank > mail.latest => {
+                (mail.latest, mail.call) = (rank, Some((pairing, message)));
+                Some(News::Call)
             }
-            _ => return Err(Refused::Replayed),
-        }
-        Ok(())
+            Kind::Call if mail.latest.is_some_and(|(latest, _)| stamp < latest) => Some(News::OldCall),
+            Kind::Answer if mail.awaited == Some(stamp) => {
+                (mail.awaited, mail.answer) = (None, Some((pairing, message)));
+                Some(News::Answer)
+            }
+            _ => is_reminder.then_some(News::Reminder),
+        })
     }
 
     pub fn write(&self, pairing: &Pairing, message: &Handshake) -> Vec<u8> {

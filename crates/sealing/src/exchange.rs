@@ -23,6 +23,13 @@ const MOST_IN_A_TURN: usize = 32;
 /// So many pieces of work may be out at once. A tunnel's handshake that comes behind them waits for about 20 ms.
 const MOST_AT_WORK: usize = 96;
 
+/// After a call of ours has been answered, hints start no other for this long for each node of the directory. So a relay that
+/// forges packets in all their names causes 25 handshakes a second. No true hint is missed, as the node has that session.
+const HINT_REST: Span = Span::millis(40);
+/// The least outlasts the packets that were under way, and the most ends while the session still seals.
+const LEAST_REST: Span = Span::secs(4);
+const MOST_REST: Span = Span::secs(160);
+
 /// What there is between this node and another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Summary {
@@ -61,7 +68,15 @@ impl Exchange {
             me,
             keyring: Keyring { entries: HashMap::default(), needs: Needs::default(), desk },
             is_published: false,
-            shared: Shared { run, has_aes: has_aes(), life: Span::ZERO, wall_us: 0, outgoing, handshakes: 0 },
+            shared: Shared {
+                run,
+                has_aes: has_aes(),
+                life: Span::ZERO,
+                hint_rest: Span::ZERO,
+                wall_us: 0,
+                outgoing,
+                handshakes: 0,
+            },
             listed: BTreeSet::new(),
             peers: BTreeMap::new(),
             agenda: BTreeSet::new(),
@@ -96,6 +111,7 @@ impl Exchange {
         self.shared.life = life;
         listed.remove(&self.me);
         listed.symmetric_difference(&self.listed).for_each(|&node| self.keyring.desk.toggle(node));
+        self.shared.hint_rest = (HINT_REST * listed.len() as u64).clamp(LEAST_REST, MOST_REST);
         self.listed = listed;
         for node in Vec::from_iter(self.peers.keys().copied()) {
             self.schedule(node, now).0.follow(now, trust);

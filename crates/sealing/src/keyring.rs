@@ -10,7 +10,7 @@ use neap_core::NodeId;
 use crate::desk::{Desk, Letter, News};
 use crate::door::Door;
 use crate::keys::{OpeningKey, Refused, SealingKey, Trailer, session_of};
-use crate::message::{Kind, Message};
+use crate::message::Message;
 
 /// How far packets must be sealed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,17 +113,28 @@ impl Keyring {
         payload: &mut [u8],
         trailer: &Trailer,
     ) -> Result<(), Refused> {
-        let session = session_of(trailer);
-        let key =
-            self.entries.get(&ingress).and_then(|it| it.opening.iter().find(|it| it.session == session));
-        let outcome = key.ok_or(Refused::Unknown).and_then(|key| key.open(bound, payload, trailer));
-        match outcome {
-            Ok(false) | Err(Refused::Replayed) => {}
-            Ok(true) => self.desk.raise(ingress, News::Confirmation),
-            // The ingress may be using a session that this node has lost, and whose name may have been given anew.
-            Err(Refused::Unknown | Refused::Unauthentic) => self.desk.raise(ingress, News::Hint),
+        let outcome = self.decrypt(ingress, bound, payload, trailer);
+        // The ingress may be using a session that this node has lost, and whose name may have been given anew.
+        if matches!(outcome, Err(Refused::Unknown | Refused::Unauthentic)) {
+            self.desk.raise(ingress, News::Hint);
         }
-        outcome.map(drop)
+        outcome
+    }
+
+    #[inline]
+    fn decrypt(
+        &self,
+        from: NodeId,
+        bound: &[u8],
+        payload: &mut [u8],
+        trailer: &Trailer,
+    ) -> Result<(), Refused> {
+        let session = session_of(trailer);
+        let key = self.entries.get(&from).and_then(|it| it.opening.iter().find(|it| it.session == session));
+        if key.ok_or(Refused::Unknown)?.open(bound, payload, trailer)? {
+            self.desk.raise(from, News::Confirmation);
+        }
+        Ok(())
     }
 
     /// Opens a packet that this node has sealed for `dest`, and that a relay has sent back. It can do so any number of times.
@@ -138,19 +149,13 @@ impl Keyring {
         let is_forged = match (Message::parse(message).filter(|_| self.desk.is_listed(from)), door) {
             (None, _) => true,
             (Some(Message::Confirmation(trailer)), _) => {
-                self.open(from, &[], &mut [], trailer) == Err(Refused::Unauthentic)
+                self.decrypt(from, &[], &mut [], trailer) == Err(Refused::Unauthentic)
             }
             (Some(Message::Handshake(..)), None) => return self.desk.keep_unchecked(from, message),
             (Some(Message::Handshake(kind, bytes)), Some(door)) => {
                 let outcome = door.admit(kind, bytes);
-                match (outcome, kind) {
-                    (Ok(()), Kind::Call) => self.desk.raise(from, News::Call),
-                    (Ok(()), Kind::Answer) => self.desk.raise(from, News::Answer),
-                    // The caller's clock may have been set back, and then only a call of ours can give it a session.
-                    (Err(Refused::Replayed), Kind::Call) => self.desk.raise(from, News::Hint),
-                    (Err(_), _) => {}
-                }
-                outcome == Err(Refused::Unauthentic)
+                outcome.into_iter().flatten().for_each(|news| self.desk.raise(from, news));
+                outcome.is_err()
             }
         };
         self.desk.forged.fetch_add(is_forged.into(), Relaxed);

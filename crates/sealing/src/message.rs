@@ -1,4 +1,4 @@
-//! The three messages of a handshake. `docs/wire/sealing.md` gives their format.
+//! The messages of a handshake. `docs/wire/sealing.md` gives their format.
 
 use neap_cipher::TAG;
 use neap_core::NodeId;
@@ -17,6 +17,8 @@ const KEY: usize = 32;
 pub(crate) enum Kind {
     Call = 1,
     Answer = 2,
+    /// It only tells a caller the highest stamp that has been heard from it.
+    Reminder = 4,
 }
 
 impl Kind {
@@ -25,6 +27,7 @@ impl Kind {
         match self {
             Self::Call => KEY + (KEY + TAG) + Terms::SIZE + TAG,
             Self::Answer => KEY + Terms::SIZE + TAG,
+            Self::Reminder => 0,
         }
     }
 }
@@ -56,7 +59,7 @@ impl Terms {
     }
 }
 
-/// A call or an answer, without its MAC.
+/// Any message but a confirmation, without its MAC.
 #[derive(Clone)]
 pub(crate) struct Handshake {
     pub kind: Kind,
@@ -81,7 +84,10 @@ impl<'a> Message<'a> {
             return rest.try_into().ok().map(Self::Confirmation);
         }
         let is_it = |kind: &Kind| *kind as u8 == first && bytes.len() == HEAD + kind.noise() + MAC;
-        [Kind::Call, Kind::Answer].into_iter().find(is_it).map(|kind| Self::Handshake(kind, bytes))
+        [Kind::Call, Kind::Answer, Kind::Reminder]
+            .into_iter()
+            .find(is_it)
+            .map(|kind| Self::Handshake(kind, bytes))
     }
 }
 
@@ -89,7 +95,7 @@ pub(crate) fn confirmation(trailer: &Trailer) -> Vec<u8> {
     [&[CONFIRMATION][..], trailer].concat()
 }
 
-/// The keys of the MAC that ends calls and answers. Only the holders of two static keys can make it, and checking it takes
+/// The keys of the MAC that ends a [`Handshake`]. Only the holders of two static keys can make it, and checking it takes
 /// no key exchange, so nobody else can make a node do one.
 pub(crate) struct Macs {
     outbound: hmac::Key,

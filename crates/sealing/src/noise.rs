@@ -115,7 +115,7 @@ impl Noise {
             builder.prologue(&prologue).ok()?.local_private_key(pairing.ours.secret.as_bytes()).ok()?;
         let state = match first {
             Kind::Call => builder.remote_public_key(&pairing.theirs).ok()?.build_initiator(),
-            Kind::Answer => builder.build_responder(),
+            _ => builder.build_responder(),
         };
         Some(Self { state: Box::new(Wiped::new(state.ok()?)), pairing, ours })
     }

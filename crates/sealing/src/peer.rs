@@ -23,12 +23,18 @@ const CALL_LIFE: Span = Span::secs(10);
 /// A call is first repeated after a round trip and this much. The waits then double, up to the longest.
 const SLACK: Span = Span::millis(100);
 const LONGEST_WAIT: Span = Span::secs(1);
-/// A hint starts no handshake for this long after the last one. So a relay that forges packets in the names of a thousand
-/// nodes takes a twentieth of a core.
-const HINT_REST: Span = Span::secs(4);
 /// A node counts as not answering after so many attempts, and for this long.
 const UNANSWERED_AFTER: u8 = 3;
 const UNANSWERED_FOR: Span = Span::secs(60);
+
+#[derive(Clone, Copy)]
+struct Wanted {
+    /// Only a session that is newer than this will do.
+    newer_than: Time,
+    /// When the latest handshake had begun, as the wish arose.
+    last_begun: Time,
+    until: Time,
+}
 
 struct Call {
     messages: Vec<(Noise, Handshake)>,
@@ -48,6 +54,7 @@ pub(crate) struct Shared {
     pub run: u32,
     pub has_aes: bool,
     pub life: Span,
+    pub hint_rest: Span,
     pub wall_us: u64,
     pub outgoing: Vec<Outgoing>,
     pub handshakes: u64,
@@ -58,12 +65,12 @@ pub(crate) struct Peer {
     pub door: Option<Arc<Door>>,
     pub sessions: Sessions,
     last_id: SessionId,
-    /// A session that is newer than the first time is wanted until the second.
-    wanted: Option<(Time, Time)>,
+    wanted: Option<Wanted>,
     call: Option<Call>,
     /// When our latest call was begun, and how often its confirmation has been sent or asked for.
     called: Time,
     confirmations: u8,
+    hints_count_from: Time,
     /// Our latest answer, for the repeats of its call.
     answer: Option<(Arc<Pairing>, Handshake)>,
     /// Until then an operator is told that the node has not answered.
@@ -84,6 +91,7 @@ impl Peer {
             call: None,
             called: Time(0),
             confirmations: 0,
+            hints_count_from: Time(0),
             answer: None,
             unanswered_until: Time(0),
             is_at_work: false,
@@ -92,7 +100,13 @@ impl Peer {
 
     /// Asks for a session that is newer than the current one.
     pub fn want(&mut self, now: Time) {
-        self.wanted = Some((self.sessions.current(now).map_or(Time(0), |it| it.born), now + WANTED_FOR));
+        let born = |session: Option<&Session>| session.map_or(Time(0), |it| it.born);
+        let last_begun = self.wanted.map_or(born(self.sessions.newest()), |it| it.last_begun);
+        self.wanted = Some(Wanted {
+            newer_than: born(self.sessions.current(now)),
+            last_begun,
+            until: now + WANTED_FOR,
+        });
     }
 
     /// Follows a change of the keys that are trusted.
@@ -113,20 +127,27 @@ impl Peer {
         if flags.has(News::Demand) && !self.sessions.current(now).is_some_and(is_fresh) {
             self.want(now);
         }
-        if flags.has(News::Hint) {
-            match self.sessions.newest().filter(|it| it.born > Time(0) && now - it.born < HINT_REST) {
-                None => self.want(now),
-                Some(newest) if !newest.has_opened() => self.confirm(now, shared),
-                Some(_) => {}
-            }
+        match flags.has(News::Hint) {
+            true if now >= self.hints_count_from => self.want(now),
+            true => self.confirm(now, shared),
+            false => {}
+        }
+        for pairing in self.door.iter().flat_map(|it| &it.pairings).filter(|_| flags.has(News::OldCall)) {
+            self.send(
+                pairing,
+                &Handshake { kind: Kind::Reminder, stamp: 0, attempt: 0, noise: Vec::new() },
+                shared,
+            );
         }
         let born = self.sessions.current(now).map(|it| it.born);
-        self.wanted.take_if(|(since, until)| born > Some(*since) || now >= *until);
+        self.wanted.take_if(|it| born > Some(it.newer_than) || now >= it.until);
     }
 
-    /// Shows the callee that this end has the newest session, in case no packet does.
+    /// Shows the callee that this end has the current session, in case no packet has.
     fn confirm(&mut self, now: Time, shared: &mut Shared) {
-        if let Some(key) = self.sessions.newest().and_then(|it| it.sealing(now)) {
+        if let Some(key) =
+            self.sessions.current(now).filter(|it| !it.has_opened()).and_then(|it| it.sealing(now))
+        {
             let bytes = confirmation(&key.seal(&[], &mut []));
             shared.outgoing.push(Outgoing { dest: self.node, attempt: self.confirmations, bytes });
             self.confirmations = self.confirmations.wrapping_add(1);
@@ -181,8 +202,9 @@ impl Peer {
     }
 
     /// A handshake that has just been made or answered gets the time to complete, so two ends seldom call each other at once.
+    /// One that is answered later puts nothing off, as it may be a replay.
     fn next_call(&self, round_trip: Span) -> Time {
-        let last = self.sessions.newest().map_or(self.called, |it| it.born.max(self.called));
+        let last = self.wanted.map_or(self.called, |it| it.last_begun.max(self.called));
         if last == Time(0) { last } else { last + (round_trip + SLACK).min(LONGEST_WAIT) }
     }
 
@@ -220,6 +242,7 @@ impl Peer {
                 let bytes = confirmation(&agreed.sealing.seal(&[], &mut []));
                 shared.outgoing.push(Outgoing { dest: self.node, attempt, bytes });
                 self.confirmations = attempt.wrapping_add(1);
+                self.hints_count_from = now + shared.hint_rest;
                 self.sessions.add(Session::new(*agreed, true, self.called, shared.life));
                 shared.handshakes += 1;
             }

@@ -6,6 +6,8 @@ pub mod bpf;
 pub mod descriptors;
 pub mod journal;
 #[allow(unsafe_code)]
+mod pin;
+#[allow(unsafe_code)]
 pub mod scheduling;
 #[allow(unsafe_code)]
 mod sync;
@@ -22,6 +24,7 @@ use std::time::{Duration, SystemTime};
 use neap_core::{Span, Time};
 use nix::time::ClockId;
 
+pub use self::pin::pin;
 pub use self::sync::sync;
 
 /// The monotonic clock. This one runs on through a suspend, which the core must see as a pause.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use neap_api::control::sealing::{SealingCounters, SealingStatus, Session};
 use neap_core::{NodeId, Span, Time};
-use neap_packet::STALE_AFTER;
+use neap_packet::{RateLimit, STALE_AFTER};
 use neap_sealing::{Bequest, Done, Exchange, Keyring, Letter, Need, Outgoing, Summary, Trust};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,8 @@ pub struct Sealing {
     seed: u64,
     /// The messages whose node has no route yet, each with the time at which it is given up.
     unrouted: VecDeque<(Time, Outgoing)>,
+    /// Each bypass takes two searches of the map, and an overload makes all handshakes late at once.
+    bypasses: RateLimit,
 }
 
 impl Sealing {
@@ -53,6 +55,7 @@ impl Sealing {
             life: Span::ZERO,
             seed,
             unrouted: VecDeque::new(),
+            bypasses: RateLimit::new(20, Span::millis(10)),
         };
         let is_restart = handover.is_some();
         let SealingHandover { strict_from_us, sessions } = handover.unwrap_or_default();
@@ -134,7 +137,7 @@ impl Sealing {
         self.unrouted.retain_mut(|(until, Outgoing { dest, attempt, bytes })| {
             let (dest, is_routed) = (*dest, cx.routed.contains(dest));
             if is_routed {
-                let turn = attempt.checked_sub(BYPASS_FROM);
+                let turn = attempt.checked_sub(BYPASS_FROM).filter(|_| self.bypasses.allow(now));
                 let bypass = turn.and_then(|turn| cx.router.bypass(now, dest, turn.into()));
                 letters.extend(bypass.map(|links| Letter { dest, links, bytes: bytes.clone() }));
                 letters.push(Letter { dest, links: Vec::new(), bytes: std::mem::take(bytes) });

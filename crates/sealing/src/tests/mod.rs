@@ -146,16 +146,16 @@ fn a_confirmation_that_is_lost_after_a_crash_is_repeated() {
 }
 
 #[test]
-fn a_node_whose_clock_was_set_back_is_called_back() {
+fn a_node_whose_clock_was_set_back_is_told_which_stamp_to_use() {
     let mut rig = Rig::new(2, 0);
     rig.end(1).clock_ahead = Span::secs(86_400);
     rig.connect(1, 2);
     rig.end(1).clock_ahead = Span::ZERO;
     rig.crash(1);
-    assert!(rig.connect(1, 2) < Span::secs(5));
+    assert!(rig.connect(1, 2) < Span::millis(250));
 }
 
-/// Each end then refuses the other's calls as too old, and so also its calls back.
+/// Each end then refuses the other's calls as too old.
 #[test]
 fn a_relay_cannot_part_two_nodes_by_replaying_calls_from_when_both_clocks_were_ahead() {
     let mut rig = Rig::new(2, 0);
@@ -237,7 +237,7 @@ fn a_node_that_only_prefers_sealing_makes_no_packet_wait() {
 }
 
 #[test]
-fn a_flood_of_forged_and_replayed_messages_costs_few_key_exchanges_and_delays_no_true_call() {
+fn a_flood_of_forged_and_replayed_messages_costs_no_key_exchange_and_delays_no_true_call() {
     const NODES: u16 = 20;
     let mut rig = Rig::new(NODES, 0);
     (2..=NODES).for_each(|node| _ = rig.connect(node, 1));
@@ -257,10 +257,45 @@ fn a_flood_of_forged_and_replayed_messages_costs_few_key_exchanges_and_delays_no
         rig.run_for(Span::millis(10));
     }
     assert!(connected.is_some_and(|step| step <= 5), "{connected:?}");
-    // Each node is called back twice in these 8 s, and a call is two pieces of work.
-    assert!(rig.end(1).work - before <= 4 * usize::from(NODES), "{}", rig.end(1).work - before);
+    assert_eq!(rig.end(1).work - before, 1);
     assert_eq!(rig.end(1).keyring.entries.len(), usize::from(NODES) - 1);
     assert!(rig.end(1).exchange.counts().forged > 40_000);
+}
+
+#[test]
+fn packets_that_are_forged_in_all_names_cause_no_more_handshakes_in_a_larger_fleet() {
+    const NODES: u16 = 250;
+    let mut rig = Rig::new(NODES, 0);
+    let mut flood = |seconds| {
+        let before = handshakes(&mut rig, 1);
+        for _ in 0..seconds {
+            for from in 2..=NODES {
+                assert!(rig.open(Packet { from, to: 1, payload: PAYLOAD, trailer: [0; _] }).is_err());
+            }
+            rig.run_for(Span::secs(1));
+        }
+        handshakes(&mut rig, 1) - before
+    };
+    assert_eq!(flood(1), u64::from(NODES) - 1, "after a crash, all must be called at once");
+    assert!(flood(20) <= 20 * 25);
+}
+
+#[test]
+fn old_calls_that_are_replayed_to_a_node_after_its_crash_do_not_put_its_own_call_off() {
+    let mut rig = Rig::new(2, 0);
+    for _ in 0..100 {
+        rig.crash(1);
+        rig.connect(1, 2);
+        rig.run_for(Span::millis(100));
+    }
+    let calls = Vec::from_iter(rig.seen.iter().filter(|it| it.from == 1 && it.bytes[0] == CALL).cloned());
+    rig.crash(2);
+    let is_delivered = |call| {
+        rig.post(call);
+        rig.run_for(Span::millis(100));
+        rig.delivers(1, 2)
+    };
+    assert!(calls[..5].iter().any(is_delivered));
 }
 
 #[test]

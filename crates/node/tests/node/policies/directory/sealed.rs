@@ -6,6 +6,7 @@ use std::rc::Rc;
 use neap_api::control::sealing::{SealingStatus, Session};
 use neap_cli::check::Verdict;
 use neap_config::keys::PrivateKey;
+use neap_config::policy::Policy;
 use neap_core::Span;
 use neap_core::wire::PolicyFrame;
 use neap_io::memory::Datagram;
@@ -90,6 +91,15 @@ impl Sealed {
         let streams = self.fleet.network.streams_between(a, b);
         streams.iter().for_each(|&it| self.fleet.network[it].size = 100);
         streams
+    }
+
+    /// The key alone is revoked, so the node's interfaces stay up, and only the sessions can stop its packets.
+    fn revoke_key_of(&mut self, node: usize) -> Policy {
+        let [old, new] =
+            [self.fleet.network[node].key.public, PrivateKey::new([44; 32]).public].map(|it| it.to_string());
+        self.fleet.inventory = self.fleet.inventory.replace(&old, &new);
+        self.fleet.signing += &format!("\nrevoked_keys = ['{old}']");
+        self.fleet.write()
     }
 
     fn status(&self, node: usize) -> SealingStatus {
@@ -457,12 +467,7 @@ fn a_revocation_ends_the_sessions_with_that_node() {
     let mut sealed = Sealed::diamond("sealed = true");
     let (stolen, kept) = (sealed.between(1, 4), sealed.stream(1, 2));
     sealed.loses_nothing(&stolen);
-    // The key alone is revoked, so the node's interfaces stay up and only the sessions can stop its packets.
-    let key = sealed.fleet.network[4].key.public;
-    sealed.fleet.inventory =
-        sealed.fleet.inventory.replace(&key.to_string(), &PrivateKey::new([44; 32]).public.to_string());
-    sealed.fleet.signing += &format!("\nrevoked_keys = ['{key}']");
-    let policy = sealed.fleet.write();
+    let policy = sealed.revoke_key_of(4);
     sealed.fleet.hand_over(1, &policy).unwrap();
     assert_eq!(sealed.status(1).sessions, 1);
     let arrived = sealed.fleet.arrived(&stolen[2..]);
@@ -473,6 +478,21 @@ fn a_revocation_ends_the_sessions_with_that_node() {
     assert_eq!(sealed.status(1).unanswered, ["node4"]);
     assert_eq!(sealed.fleet.network.why(1, "node4").unwrap().sealing, Some(Session::Unanswered));
     sealed.loses_nothing(&[kept]);
+}
+
+#[test]
+fn a_session_that_is_handed_over_ends_if_its_key_was_revoked_during_the_restart() {
+    let mut sealed = Sealed::diamond("sealed = true");
+    let (stolen, kept) = (sealed.stream(4, 1), sealed.stream(2, 1));
+    sealed.loses_nothing(&[stolen, kept]);
+    let policy = sealed.revoke_key_of(4);
+    let network = &mut sealed.fleet.network;
+    network.stop(1);
+    network[1].disk.policy = Some(policy.text());
+    let arrived = network[stolen].arrived.len();
+    network.start(1);
+    network.run_for(Span::secs(3));
+    assert!(network[stolen].arrived.len() == arrived && network.status(1).counters.data.unopened_drops > 0);
 }
 
 #[test]
