@@ -189,7 +189,10 @@ fn a_node_takes_up_an_idle_connection_behind_dnat_and_claims_it_when_asked() {
         fs::remove_dir_all(world.path(node, "state")).unwrap();
         world.start(node);
     }
-    world.converge();
+    // Node 2 is still drained, and so does not relay.
+    world.until("all are routed", || {
+        (1..=3).all(|node| world.status(node).is_some_and(|it| it.reachable == 2))
+    });
     prefer(&world, 3);
     drop(connect(&world, 3));
     // Connections are taken up at a sweep.
