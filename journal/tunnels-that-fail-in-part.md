@@ -12,11 +12,11 @@ A tunnel is tested only at sizes that it sends, and a flow reaches it only once 
 | cut a new size from its first miss | The limit is then a guess, and `neap peers` names a tunnel for one lost probe. |
 | **cut a size that is new to the tunnel after three misses** | chosen |
 
-A hop now costs a round trip and at most two turns of 150 ms, and the verdicts run side by side.
+A hop now costs a round trip and at most two turns of 150 ms, and the verdicts run side by side. With six relays the gap was 0.8 to 2.1 s in three runs, and TCP then had 87 Mbit/s of the 93 that a wide path gives.
 
 ## A card that loses batches (1169)
 
-Batching stopped only on `EIO`. Turning it off on any loss would cost every lossy tunnel its speed, and comparing loss with and without is noisy. So a batch is probed like a size, but only on a tunnel that sends batches and loses packets. A card that loses only batches of many kilobytes is not found.
+Batching stopped only on `EIO`. Turning it off on any loss would cost every lossy tunnel its speed, and comparing loss with and without is noisy. So a batch is probed like a size, but only on a tunnel that sends batches and loses packets. A card that loses only batches of many kilobytes is not found. Behind such a card TCP had 86 to 88 Mbit/s in three runs, as much as without the fault.
 
 ## The other addresses of a name (1178 and 1174)
 
@@ -26,6 +26,6 @@ Scouts already proved a path both ways under the tunnel's own keys, and 0.4.1 an
 
 Racing a scout against one on the present path would need no clock. But our own queue would then make the other address look faster, and the load would follow it back and forth. So a scout must beat the link's least round trip.
 
-In virtual time, 300 one-way failures on 100 seeds were each repaired within 4 s.
+In virtual time, 300 one-way failures on 100 seeds were each repaired within 4 s. Real daemons with 20 ms over IPv4 and 140 ms over IPv6 ended at 21 ms in three runs, and in three more where the fast path was cut for 8 s.
 
 A move for speed is not yet kept from lifting a hold: the core sees a path that has become shorter.
