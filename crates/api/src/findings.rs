@@ -148,6 +148,7 @@ impl Findings {
                 full: it.full,
                 drained: it.drained,
                 shunned: it.shunned,
+                found: it.found,
                 delay_ms: millis(it.distance),
                 out_ms: it.out.and_then(millis),
                 queue_ms: Some(it.queue.as_secs() * 1e3),

@@ -97,6 +97,9 @@ pub struct Tunnel {
     pub full: bool,
     pub drained: bool,
     pub shunned: bool,
+    /// Neap opened it by itself. Known only while it is up.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub found: bool,
     pub delay_ms: Option<f64>,
     /// The estimate for this direction, where the two are told apart.
     #[serde(default, skip_serializing_if = "Option::is_none")]

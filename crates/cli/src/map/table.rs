@@ -48,6 +48,7 @@ pub(super) fn tunnel_row(it: &Tunnel) -> [String; 10] {
         (it.drained, "drained"),
         (it.shunned, "shunned"),
         (it.uplink.is_some(), "shared uplink"),
+        (it.found, "found"),
     ];
     // A bound that would show as zero says nothing.
     let capacity = it.capacity_mbit.filter(|&mbit| it.measured || mbit >= 0.1);

@@ -1,6 +1,6 @@
 //! What a node answers: its own tunnels and flows, in parts that each fit a segment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::link::{Link, uplink_usage};
 use crate::owner::FILL;
@@ -19,6 +19,8 @@ pub(super) const MOST_TUNNELS: usize = 4096;
 pub struct LocalNames {
     pub site: String,
     pub peers: BTreeMap<LinkId, String>,
+    /// The links that are found tunnels, which no configuration lists.
+    pub found: BTreeSet<LinkId>,
 }
 
 /// `former` has the neighbour that each link last led to. A load leaves out the rate of the link's `copies` of
@@ -45,7 +47,8 @@ pub(super) fn tunnels(
                 .uplink
                 .and_then(|id| *uplinks.entry(id).or_insert_with(|| uplink_usage(links, now, id)));
             let load = (usage.offered - copies(id)).max(0.0);
-            TunnelState::Up(TunnelReading { parallel, load, ..reading(now, link, usage, shared) })
+            let found = names.found.contains(&id);
+            TunnelState::Up(TunnelReading { parallel, load, found, ..reading(now, link, usage, shared) })
         });
         TunnelFacts { link: id, to, state: state.unwrap_or_else(|| TunnelState::Down(peer())) }
     };
@@ -69,6 +72,7 @@ fn reading(now: Time, link: &Link, usage: Usage, shared: Option<Usage>) -> Tunne
         measured,
         uplink: usage.uplink.map(|uplink| uplink.0),
         parallel: None,
+        found: false,
     }
 }
 

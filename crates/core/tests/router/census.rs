@@ -56,7 +56,11 @@ pub fn join(net: &mut Net) -> Puppet {
 fn every_node_tells_of_its_tunnels_and_on_request_of_its_flows() {
     let mut net = Net::settled(&[(0, 1, 5), (1, 2, 40), (2, 3, 5), (1, 3, 60)]);
     let (unplugged, cut) = (net.open(3).1, net.end(3, 1));
-    let names = LocalNames { site: "lon".into(), peers: [(unplugged, "wg-new".into())].into() };
+    let names = LocalNames {
+        site: "lon".into(),
+        peers: [(unplugged, "wg-new".into())].into(),
+        ..LocalNames::default()
+    };
     net.nodes[3].router.set_local_names(names);
     net.set_cut(cut, true);
     net.start_flows();
@@ -102,7 +106,7 @@ fn both_ends_give_each_of_several_tunnels_between_them_the_same_key() {
 fn a_hub_answers_in_many_parts() {
     let mut net = Net::settled(&CHAIN);
     let peers = (0..300).map(|_| (net.open(3).1, "p".repeat(100))).collect();
-    net.nodes[3].router.set_local_names(LocalNames { site: "s".repeat(63), peers });
+    net.nodes[3].router.set_local_names(LocalNames { site: "s".repeat(63), peers, ..LocalNames::default() });
     assert_eq!(net.census(0, false).0[&id(3)].tunnels.len(), 301);
 }
 
@@ -110,7 +114,7 @@ fn a_hub_answers_in_many_parts() {
 fn a_hub_with_the_most_peers_and_the_longest_names_answers_too() {
     let mut net = Net::settled(&CHAIN);
     let peers = (0..4095).map(|_| (net.open(3).1, "p".repeat(63))).collect();
-    net.nodes[3].router.set_local_names(LocalNames { site: "s".repeat(63), peers });
+    net.nodes[3].router.set_local_names(LocalNames { site: "s".repeat(63), peers, ..LocalNames::default() });
     assert_eq!(net.census(0, false).0.get(&id(3)).map(|it| it.tunnels.len()), Some(4096));
 }
 
@@ -320,7 +324,11 @@ fn many_large_answers_all_reach_an_asker_with_one_tunnel() {
     let mut net = Net::settled(&Vec::from_iter([(0, 1, 2)].into_iter().chain(hubs).chain(leaves)));
     for leaf in 22..400 {
         let peers = (0..40).map(|_| (net.open(leaf).1, "p".repeat(63))).collect();
-        net.nodes[leaf].router.set_local_names(LocalNames { site: "s".into(), peers });
+        net.nodes[leaf].router.set_local_names(LocalNames {
+            site: "s".into(),
+            peers,
+            ..LocalNames::default()
+        });
     }
     net.run(5_000);
     for flows in [true, false] {

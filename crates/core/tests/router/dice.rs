@@ -375,6 +375,7 @@ impl Dice {
             measured: it.flag(),
             uplink: it.maybe(Self::link),
             out: it.maybe(|it| Metric(it.u32())),
+            found: it.flag(),
             parallel: it
                 .maybe(|it| Parallel { peer: "p".repeat(it.up_to(32) as usize), key: it.u16() }.into()),
         });

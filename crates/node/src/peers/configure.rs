@@ -117,7 +117,8 @@ impl Peers {
         self.addresses.have_changed = true;
         self.next_tend = now;
         let peers = self.iter().map(|(link, peer)| (link, peer.name.clone())).collect();
-        cx.router.set_local_names(LocalNames { site: cx.config.site.clone(), peers });
+        let found = self.found().map(|(_, link)| link).collect();
+        cx.router.set_local_names(LocalNames { site: cx.config.site.clone(), peers, found });
     }
 
     /// Other nodes' detours outlast this node's restart, so each link gets the number that it had in the last run.

@@ -7,7 +7,7 @@ use neap_core::Span;
 
 use crate::network::Network;
 
-fn map(network: &mut Network, node: usize) -> FleetMap {
+pub fn map(network: &mut Network, node: usize) -> FleetMap {
     let job = network.spawn(node, |daemon| census(daemon, false).unwrap());
     network.finish(job)
 }

@@ -6,6 +6,7 @@ use neap_api::control::{Answer, PeerState, Request};
 use neap_core::Span;
 
 use super::Fleet;
+use crate::answers::map;
 
 const DISCOVER: &str = "[discover]\n";
 
@@ -98,12 +99,15 @@ fn the_tunnels_of_a_node_that_opts_out_are_emptied_before_they_close() {
 #[test]
 fn a_found_tunnel_that_the_inventory_takes_over_goes_on() {
     let mut fleet = Fleet::with_found_tunnel(|_| {});
+    let marked = |fleet: &mut Fleet| map(&mut fleet.network, 1).tunnels.iter().filter(|it| it.found).count();
+    assert_eq!(marked(&mut fleet), 2);
     fleet.inventory += "[[tunnel]]\na = 'node2'\nb = 'node3'\n";
     fleet.unset(DISCOVER);
     fleet.applied("");
     fleet.network.run_for(Span::secs(30));
     let peer = fleet.network.peer(2, "node3");
     assert_eq!((peer.found, peer.downs, peer.routes), (false, 0, 1));
+    assert_eq!(marked(&mut fleet), 0);
 }
 
 #[test]
