@@ -23,8 +23,9 @@ pub const PORT: u16 = 6327;
 /// It carries IPv6's least MTU inside VXLAN over IPv6, and QUIC's first datagram. Over a tunnel of 1,420 bytes it leaves
 /// room for a stamp and a trail of 3 nodes. Full packets cross later hops in pieces.
 pub const DEFAULT_MTU: u16 = 1350;
-/// TCP has no need of so much, and sends nearly all full packets. This leaves it room for a trail of 18 nodes.
-pub(crate) const DEFAULT_TCP_MTU: u16 = 1320;
+/// TCP has no need of so much, and sends nearly all full packets. On such a tunnel this leaves room for a trail of 18 nodes,
+/// or for a seal, a tenant and 4 relays. So it is also the default where sealed packets may cross interfaces.
+pub const NARROW_MTU: u16 = 1320;
 pub const DEFAULT_METRICS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 6327);
 pub(crate) const NO_ID: NodeId = NodeId(0);
 pub const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
@@ -65,8 +66,8 @@ pub struct Config {
     pub metrics: Metrics,
     pub device: String,
     pub mtu: u16,
-    /// The size of packets to which TCP's handshakes are clamped.
-    pub tcp_mtu: u16,
+    /// The file has `mtu` written out. TCP's segment size then follows that.
+    pub is_mtu_set: bool,
     /// Whether a tunnel's datagrams take the DSCP of the packets in them, so that the underlay's queues can favour them.
     /// It is off by default because it shows each packet's class to the underlay, which may also drop or police marked
     /// datagrams. Turn it on where the underlay honours the marks. See `journal/silent-losses.md`.

@@ -22,7 +22,9 @@ mod stored_policy;
 mod tenants;
 mod values;
 
-pub use self::config::{Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, PORT, Xdp, history_dir};
+pub use self::config::{
+    Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, NARROW_MTU, PORT, Xdp, history_dir,
+};
 pub use self::exit_check::ExitCheck;
 pub use self::outline::Whereabouts;
 pub use self::parse_peers::MAX_PEERS;

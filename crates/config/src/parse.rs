@@ -14,7 +14,7 @@ use toml::Spanned;
 use super::classes::RawClass;
 use super::config::GENERATED;
 use super::config::{
-    Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_TCP_MTU, MAIN_TABLE, Metrics, NO_ID, PORT, Xdp, history_dir,
+    Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, NO_ID, PORT, Xdp, history_dir,
 };
 use super::parse_peers::{RawPeer, RawSeed};
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
@@ -246,7 +246,7 @@ impl Source<'_> {
             seed_ranges: self.ranges(&raw.seed_ranges)?,
             exit_check: self.exit_check(&raw.exit_check)?,
             mtu: mtu.unwrap_or(DEFAULT_MTU),
-            tcp_mtu: mtu.unwrap_or(DEFAULT_TCP_MTU),
+            is_mtu_set: mtu.is_some(),
             transit: raw.transit.unwrap_or(true),
             drained: raw.drained,
             xdp: raw.xdp.map_or(Ok(Xdp::Off), |it| self.check("xdp", &it, xdp))?,

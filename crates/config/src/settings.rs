@@ -10,7 +10,7 @@ use ipnet::IpNet;
 use neap_core::MAX_PREFIXES;
 use neap_packet::Class;
 
-use crate::config::Config;
+use crate::config::{Config, NARROW_MTU};
 use crate::peer::{PeerConfig, PeerKind};
 use crate::policy::Policy;
 
@@ -52,14 +52,17 @@ impl Settings {
             config.add_networks(&running.announce, &running.announce_via_default);
             config.carried = [&config.announce[..], &config.announce_via_default].concat();
         }
-        Self { file, in_force: config.into() }
+        Self::fitted(config, file, Some(running))
     }
 
-    /// The same settings, with the id that the policy gives a file which has none.
+    /// The settings to start with. They have the MTU that suits the policy, and the id that it gives a file which has none.
     pub fn completed(self) -> Self {
         let policy = self.in_force.policy.clone().filter(|_| self.file.lacks_id());
         let file = policy.as_ref().and_then(|policy| self.file.completed_by(policy));
-        file.map_or(self, |file| Self::join(file.into(), policy, None))
+        match file {
+            Some(file) => Self::join(file.into(), policy, None),
+            None => Self::fitted(Config::clone(&self.in_force), self.file, None),
+        }
     }
 
     /// Reads a policy as it travels, for [`Self::with_policy`].
@@ -74,7 +77,7 @@ impl Settings {
     }
 
     fn join(file: Arc<Config>, policy: Option<Arc<Policy>>, running: Option<&Config>) -> Self {
-        let Some(policy) = policy else { return Self { in_force: file.clone(), file } };
+        let Some(policy) = policy else { return Self::fitted(Config::clone(&file), file, running) };
         let (mut config, member) = (Config::clone(&file), policy.nodes.get(&file.id));
         config.filter.origins = Some(policy.origins.clone());
         config.tenants.clone_from(&policy.tenants);
@@ -104,6 +107,19 @@ impl Settings {
             }
         });
         config.policy = Some(policy);
+        Self::fitted(config, file, running)
+    }
+
+    /// Chooses the MTU, unless the file does. That is done at the start, since a running daemon cannot change it.
+    fn fitted(mut config: Config, file: Arc<Config>, running: Option<&Config>) -> Self {
+        let has_interfaces = config.peers.iter().any(|peer| peer.interface().is_some())
+            || config.policy.iter().flat_map(|it| it.nodes.values()).any(|it| it.has_interfaces);
+        match running {
+            _ if config.is_mtu_set => {}
+            Some(running) => config.mtu = running.mtu,
+            None if config.sealed && has_interfaces => config.mtu = NARROW_MTU,
+            None => {}
+        }
         Self { file, in_force: config.into() }
     }
 }

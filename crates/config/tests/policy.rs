@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use neap_config::fleet::{self, Plan, Written};
 use neap_config::keys::{PrivateKey, PublicKey, keygen};
-use neap_config::policy::{Format, Policy};
+use neap_config::policy::{Format, Policy, SigningKey, seal};
 use neap_config::{Config, Settings};
 
 struct Desk(tempfile::TempDir);
@@ -546,4 +546,28 @@ fn in_a_directory_two_nodes_with_keys_may_be_joined_by_an_interface() {
         );
     }
     assert!(Desk::new().write(&uncallable).err().unwrap().contains("cannot call each other"));
+}
+
+#[test]
+fn a_daemon_that_starts_sealed_has_a_lower_mtu_if_any_node_has_interfaces_and_keeps_it_while_it_runs() {
+    let desk = Desk::new();
+    let mtu = |line: &str, has_interfaces: bool| {
+        let body = format!(
+            "version = 1\nsealed = true\n[may_announce]\n[nodes]\n1.name = 'a'\n\
+             2 = {{ name = 'b', has_interfaces = {has_interfaces} }}\n[directory]\n1 = {{}}\n2 = {{}}\n\n"
+        );
+        let key = SigningKey::load(&desk.path("a")).unwrap();
+        let policy = Policy::parse("policy".as_ref(), &seal(Format::Directory, &body, &[], &key)).unwrap();
+        let text = format!(
+            "name = 'a'\nid = 1\naddresses = ['10.9.0.1']\nstate_dir = 'state'\npolicy_keys = ['{}']\n{line}",
+            key.signer()
+        );
+        let file = Config::parse("neap.toml".as_ref(), &text).unwrap();
+        let told = Settings::new(file.clone(), None).with_policy(policy).unwrap();
+        let (running, started) = (told.in_force.mtu, told.completed());
+        [running, started.in_force.mtu, started.with_file(file).in_force.mtu]
+    };
+    assert_eq!(mtu("", false), [1350; 3]);
+    assert_eq!(mtu("", true), [1350, 1320, 1320]);
+    assert_eq!(mtu("mtu = 1350", true), [1350; 3]);
 }

@@ -520,7 +520,7 @@ impl Node {
                 prefixes: prefix_table.unwrap_or_else(|| old.prefixes.clone()),
                 tunnels: tunnels.unwrap_or_else(|| old.tunnels.clone()),
                 addresses: old.addresses.clone(),
-                tcp_mtu: old.tcp_mtu,
+                tcp_mtu: Snapshot::tcp_mtu(&cx.config),
                 keys: keys.or_else(|| old.keys.clone()),
                 awaited,
             }));

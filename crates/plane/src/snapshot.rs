@@ -3,9 +3,9 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use neap_config::Config;
+use neap_config::{Config, NARROW_MTU};
 use neap_core::{NodeId, Rate, Table, Time};
-use neap_packet::{PrefixTable, Stamp, View};
+use neap_packet::{PrefixTable, Stamp, View, sealed};
 use neap_sealing::Keyring;
 
 use crate::awaited::Awaited;
@@ -31,11 +31,17 @@ impl Snapshot {
             prefixes: Arc::default(),
             tunnels: Arc::default(),
             addresses: config.addresses.iter().map(|address| address.addr()).collect(),
-            // An operator may have fitted `mtu` to a tunnel exactly, so TCP leaves room for a stamp and its length byte.
-            tcp_mtu: config.tcp_mtu.min(config.mtu - 1 - Stamp::SIZE as u16),
+            tcp_mtu: Self::tcp_mtu(config),
             awaited: Arc::default(),
             keys: None,
         }
+    }
+
+    /// The size of packets to which TCP's handshakes are clamped. An operator may have fitted `mtu` to a tunnel exactly, so
+    /// TCP leaves room for a stamp, its length byte and any seal.
+    pub fn tcp_mtu(config: &Config) -> u16 {
+        let room = 1 + Stamp::SIZE + if config.sealed { sealed::OVERHEAD } else { 0 };
+        if config.is_mtu_set { config.mtu - room as u16 } else { NARROW_MTU }
     }
 
     /// If the route's first tunnel is offered more than its pace, the rate from which a flow is to blame.
@@ -61,11 +67,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn tcp_leaves_room_for_a_stamp_within_the_mtu() {
-        let tcp_mtu = |line: &str| {
+    fn tcp_leaves_room_for_a_stamp_and_a_seal_within_the_mtu() {
+        let tcp_mtu = |(line, sealed): (&str, bool)| {
             let text = format!("name = 'a'\nid = 1\naddresses = ['10.9.0.1']\n{line}");
-            Snapshot::empty(&Config::parse("neap.toml".as_ref(), &text).unwrap()).tcp_mtu
+            Snapshot::tcp_mtu(&Config { sealed, ..Config::parse("neap.toml".as_ref(), &text).unwrap() })
         };
-        assert_eq!(["", "mtu = 1400"].map(tcp_mtu), [1320, 1392]);
+        assert_eq!(
+            [("", false), ("", true), ("mtu = 1400", false), ("mtu = 1400", true)].map(tcp_mtu),
+            [1320, 1320, 1392, 1370]
+        );
     }
 }

@@ -15,7 +15,6 @@ mod succession;
 pub(crate) use self::contents::Lifted;
 pub use self::contents::{Member, Policy};
 pub use self::directory::{Directory, Leg, Place};
-pub(crate) use self::envelope::{Endorsement, seal};
-pub use self::envelope::{Format, MAX_PACKED, digest};
+pub use self::envelope::{Endorsement, Format, MAX_PACKED, digest, seal};
 pub use self::lifted::OVERLOOKS;
 pub use self::signer::{Signer, SigningKey};
