@@ -141,7 +141,7 @@ pub fn peers(peers: &[Peer]) -> String {
             PeerState::Down => "interface down".into(),
             PeerState::NoAddress => "no link-local address".into(),
             PeerState::Unresolved => "unknown host name".into(),
-            PeerState::TooOld => "too old: upgrade it to 0.4.1 or later".into(),
+            PeerState::TooOld => "too old: upgrade it".into(),
             PeerState::Revoked => "revoked".into(),
             PeerState::LacksPolicy => "lacks the policy".into(),
             PeerState::CatchingUp => "waits for this node to catch up".into(),

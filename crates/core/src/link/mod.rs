@@ -209,9 +209,15 @@ impl Link {
         self.epoch.is_some() && greeting.nonce != self.neighbour_nonce
     }
 
-    /// Takes a greeting that does not end the present epoch.
-    pub fn greeted(&mut self, now: Time, greeting: &Greeting, hello: &Hello, arrived: Time) -> Greeted {
-        self.is_outdated = !greeting.capabilities.has(Capabilities::REQUIRED);
+    /// Takes a greeting that does not end the present epoch. None begins unless it has the `required` capabilities.
+    pub fn greeted(
+        &mut self,
+        now: Time,
+        (greeting, required): (&Greeting, Capabilities),
+        hello: &Hello,
+        arrived: Time,
+    ) -> Greeted {
+        self.is_outdated = !greeting.capabilities.has(required);
         if self.is_outdated {
             return Greeted::Nothing;
         }

@@ -4,7 +4,7 @@ use super::Router;
 use crate::link::Greeted;
 
 use crate::wire::{Greeting, Hello, Message, Packet, Padding, Scope};
-use crate::{Arrival, DownReason, Event, LinkId, Port, Span, Time};
+use crate::{Arrival, Capabilities, DownReason, Event, LinkId, Port, Span, Time};
 
 /// The most answers that a link may owe to pings. A neighbour sends two pings in a tick, so answering more
 /// would only amplify a flood.
@@ -97,9 +97,13 @@ impl Router {
             // Routes through the old epoch must be gone before a new one can begin.
             self.vector.choose(now);
         }
+        // Version 0.4.1 would attract sealed packets, and drop them all.
+        let roles = self.vector.record(self.vector.me()).and_then(|it| it.roles.as_ref());
+        let seals = roles.is_some_and(|it| it.sealing_run.is_some());
+        let required = if seals { Capabilities::FOR_SEALING } else { Capabilities::REQUIRED };
         let Some(link) = self.link_mut(id).filter(|link| link.carrier) else { return };
         if let (Greeted::EpochBegan, Some(epoch)) =
-            (link.greeted(now, greeting, hello, arrived), &mut link.epoch)
+            (link.greeted(now, (greeting, required), hello, arrived), &mut link.epoch)
         {
             // The first routes over the link must not be cheaper than its drain makes them.
             epoch.neighbour_drained = hello.drained;

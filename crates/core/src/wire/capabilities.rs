@@ -10,8 +10,10 @@ impl Capabilities {
     pub const REQUIRED: Self = Self(0x53);
     /// The node is a leaf, and asks for a group to be proposed.
     pub const LEAF: Self = Self(0x20);
-    /// The node reads the data header that is enough for a relay. Version 0.4.1 does not.
+    /// The node reads the data header that is enough for a relay, and so relays sealed packets. Version 0.4.1 does not.
     pub const RELAY_HEADER: Self = Self(0x80);
+    /// Those that the neighbours of a node that seals from end to end must have.
+    pub const FOR_SEALING: Self = Self(Self::REQUIRED.0 | Self::RELAY_HEADER.0);
     /// All that this version can do.
     pub const OURS: Self = Self(Self::REQUIRED.0 | Self::RELAY_HEADER.0);
 

@@ -223,9 +223,11 @@ impl Peers {
             let was_outdated = std::mem::replace(&mut peer.is_outdated, cx.router.is_outdated(link));
             if peer.is_outdated && !was_outdated {
                 let name = Plain(&peer.name);
+                let version =
+                    if cx.config.sealed { "that cannot relay sealed packets" } else { "before 0.4.1" };
                 cx.log.link(
                     now,
-                    format_args!("{name}: stays down, as it runs a version before 0.4.1; upgrade it"),
+                    format_args!("{name}: stays down, as it runs a version {version}; upgrade it"),
                 );
             }
             peer.scout(now, cx, &mut self.scouts, ask_every);
