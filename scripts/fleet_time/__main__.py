@@ -75,7 +75,8 @@ def summarise(report: dict[str, Any]) -> None:
     parts = report["run"]["excess_ms"]
     for name, figures in {"outage, s": report["outage_s"], "excess, ms": report["last_minute"]["excess_ms"]}.items():
         print(f"{name}: p50 {figures['p50']:.3g}, p99 {figures['p99']:.3g}")
-    print("  p99 by cause: " + ", ".join(f"{cause} {it['p99']:.3g}" for cause, it in parts.items()))
+    if parts:
+        print("  p99 by cause: " + ", ".join(f"{cause} {it['p99']:.3g}" for cause, it in parts.items()))
     print(f"lost {report['last_minute']['loss']:.3%}; shaped {report['run']['shaper']['pps']:.0f} packets/s")
 
 

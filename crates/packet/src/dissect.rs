@@ -189,6 +189,12 @@ impl<'a> Dissection<'a> {
         self.hash
     }
 
+    /// The bits of that which a header carries. The low ones choose the path, so the flows on one tunnel may all have the same.
+    #[inline]
+    pub fn label_hash(&self) -> u16 {
+        (self.hash >> 32) as u16 % neap_header::FlowLabel::HASHES
+    }
+
     /// For [`Fragments::share`](crate::fragments::Fragments::share).
     #[inline]
     pub(crate) fn fragments(&self) -> [Option<Fragment>; 2] {

@@ -52,8 +52,7 @@ impl FlowLabeller {
     /// A later fragment has no ports, so it gets the label that its datagram's first one has left in `fragments`.
     #[inline]
     pub fn label(&mut self, fragments: &Fragments, packet: &Dissection<'_>) -> FlowLabel {
-        // The low bits chose the path, so the flows on one tunnel may all have the same.
-        let (hash, more) = ((packet.hash() >> 32) as u16 % FlowLabel::HASHES, (packet.hash() >> 48) as u16);
+        let (hash, more) = (packet.label_hash(), (packet.hash() >> 48) as u16);
         let protocol = match () {
             () if packet.is_tcp() => FlowProtocol::Tcp,
             () if self.is_scrambled((hash, more), packet) || packet.is_elastic() => FlowProtocol::Quic,

@@ -29,6 +29,9 @@ pub struct Args {
     /// Give Neap encrypted peers over plain links, instead of peers that are interfaces
     #[arg(long)]
     pub encrypted: bool,
+    /// Give the fleet keys and a policy, and have it seal packets from end to end
+    #[arg(long, conflicts_with_all = ["machines", "old_neap"])]
+    pub sealed: bool,
     /// The size of the IP packets of steady flows that name none. Above 1280 all MTUs grow with it [default: 200 to 1000, by the slowest tunnel]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(*probing::SIZES.start() as i64..=probing::JUMBO as i64))]
     pub packet_bytes: Option<u16>,

@@ -17,7 +17,7 @@ pub fn of(lab: &Lab, node: NodeIx) -> Vec<Table> {
             let mut add =
                 |protocol, far, port: u16| ports.entry((protocol, far)).or_default().insert(u32::from(port));
             if flow.from == node {
-                add("udp", flow.to, traffic::port(index));
+                add("udp", flow.to, traffic::port(lab, index));
             }
             // A transfer's acknowledgements have its priority too.
             if flow.kind == FlowKind::Bulk && [flow.from, flow.to].contains(&node) {

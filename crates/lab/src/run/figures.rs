@@ -25,14 +25,15 @@ const STARVED_LIMIT_PERCENT: f64 = 50.0;
 pub struct RunFigures {
     pub cores: usize,
     pub encrypted: bool,
+    pub sealed: bool,
     pub set_up_s: f64,
     /// The lab's own CPU time per second, the kernel's work on its packets included.
     pub lab_cores: f64,
     pub daemon: DaemonFigures,
     pub traffic: TrafficFigures,
     pub shaper: ShaperSummary,
-    /// In the last minute.
-    pub excess_ms: ByCause,
+    /// In the last minute. A sealed probe cannot carry the times that this takes.
+    pub excess_ms: Option<ByCause>,
     /// The outages by the daemons' own logs.
     pub unrouted_s: Spread,
     /// When the lab was done with each event, against the scenario's time for it.
@@ -191,6 +192,7 @@ impl RunFigures {
         Self {
             cores: parts.iter().map(|part| part.cores).sum(),
             encrypted: lab.wiretap.is_some(),
+            sealed: lab.follower.is_some(),
             set_up_s: to_seconds(parts.iter().map(|part| part.set_up).max().unwrap_or(0)),
             lab_cores: parts.iter().map(|part| part.lab_cores).sum(),
             daemon: DaemonFigures {
@@ -206,7 +208,7 @@ impl RunFigures {
                 Lateness::merged(parts.iter().flat_map(|part| &part.senders)),
             ),
             shaper: ShaperSummary::new(&parts, duration),
-            excess_ms,
+            excess_ms: lab.follower.is_none().then_some(excess_ms),
             unrouted_s: Spread::of(unrouted.iter().copied().map(to_seconds).collect()),
             event_lateness_ms: Lateness::merged(parts.iter().map(|part| &part.events)),
             between_parts: TransportFigures::new(&parts),
@@ -283,12 +285,13 @@ impl std::fmt::Display for RunFigures {
             "shaped {:.0} packets/s, p99 {:.2} ms late; the slowest tunnel holds {:.0} packets/s",
             shaper.pps, shaper.lateness_ms.p99, traffic.slowest_tunnel_pps
         )?;
-        let ByCause { path, sending, queues, hosts } = self.excess_ms;
-        writeln!(
-            f,
-            "p99 excess by cause: path {:.2} ms, sending {:.2}, queues {:.2}, hosts {:.2}",
-            path.p99, sending.p99, queues.p99, hosts.p99
-        )?;
+        if let Some(ByCause { path, sending, queues, hosts }) = self.excess_ms {
+            writeln!(
+                f,
+                "p99 excess by cause: path {:.2} ms, sending {:.2}, queues {:.2}, hosts {:.2}",
+                path.p99, sending.p99, queues.p99, hosts.p99
+            )?;
+        }
         if self.parts.len() > 1 {
             let TransportFigures { packets, lost, crossing_ms, lateness_ms, .. } = self.between_parts;
             writeln!(

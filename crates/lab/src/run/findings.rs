@@ -27,7 +27,7 @@ pub enum Finding {
         flow: u32,
         sent: Nanos,
     },
-    /// A bulk flow's TCP segment has reached a node for the second time.
+    /// A bulk flow's TCP segment, or a sealed packet, has reached a node for the second time.
     Circled {
         flow: u32,
         nodes: Nodes,

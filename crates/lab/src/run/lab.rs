@@ -10,7 +10,8 @@ use super::parts::coordinator::Coordinator;
 use super::parts::division::Division;
 use super::parts::endpoint::Transport;
 use super::{
-    bulk, clock, hosts, outage_probes, paths, probing, records, restarts, seating, tallies, uplinks, wiretap,
+    bulk, clock, hosts, node_keys, outage_probes, paths, probing, records, restarts, sealed, seating,
+    tallies, uplinks, wiretap,
 };
 
 /// What all the threads of a part share. It lasts until the process ends.
@@ -29,10 +30,13 @@ pub struct Lab {
     pub restarts: restarts::Restarts,
     pub hosts: hosts::Hosts,
     pub uplinks: uplinks::Uplinks,
-    /// There is one if the daemons are to find tunnels.
+    /// There is one if the daemons are to find tunnels, or to seal.
     pub directory: Option<Directory>,
+    pub keys: node_keys::NodeKeys,
     /// There is one if the peers are encrypted.
     pub wiretap: Option<wiretap::Wiretap>,
+    /// There is one if the fleet seals from end to end.
+    pub follower: Option<sealed::follower::Follower>,
     pub paths: paths::Paths,
     pub inbox: records::Inbox,
     pub outage_probes: outage_probes::OutageProbes,

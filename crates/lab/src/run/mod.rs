@@ -25,6 +25,7 @@ mod hosts;
 mod in_flight;
 mod lab;
 mod neapd;
+mod node_keys;
 mod openings;
 mod outage_probes;
 mod packet;
@@ -35,6 +36,7 @@ mod probing;
 mod recorder;
 mod records;
 mod restarts;
+mod sealed;
 mod seating;
 mod shaper;
 mod shifted;
@@ -82,6 +84,11 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     ensure!(
         !args.encrypted || args.daemon == DaemonName::Neap,
         "--encrypted: {} cannot encrypt; leave it out",
+        args.daemon
+    );
+    ensure!(
+        !args.sealed || args.daemon == DaemonName::Neap,
+        "--sealed: {} cannot seal; leave it out",
         args.daemon
     );
     ensure!(
@@ -145,11 +152,11 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             outage_probes::OutageProbes::new(&scenario, &probing, args.outage_probes, all_cores);
         let extra_pps = outage_probes.alert_pps(division.share());
         let seating = seating::Seating::new(&scenario, &division, cores, extra_pps, args.seated)?;
-        let (with_ipv4, wiretap) =
-            (!commands.is_empty(), encrypted.then(|| wiretap::Wiretap::new(&scenario)));
-        let directory = wiretap.as_ref().zip(scenario.discover);
-        let directory =
-            directory.map(|(tap, rules)| directory::Directory::new(&scenario, with_ipv4, tap, rules));
+        let (with_ipv4, keys) = (!commands.is_empty(), node_keys::NodeKeys::new(&scenario));
+        let features = directory::Features { with_ipv4, encrypted, sealed: args.sealed };
+        let directory = (args.sealed || encrypted && scenario.discover.is_some())
+            .then(|| directory::Directory::new(&scenario, &keys, features));
+        let follower = args.sealed.then(|| sealed::follower::Follower::new(&scenario, traffic::usual_port));
         let lab = Lab {
             cores,
             with_ipv4,
@@ -163,8 +170,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             probing,
             seating,
             division,
-            wiretap,
+            wiretap: encrypted.then(|| wiretap::Wiretap::new(&scenario, &keys)),
+            keys,
             directory: directory.transpose()?,
+            follower: follower.transpose()?,
             paths: paths::Paths::new(scenario.nodes.len()),
             inbox: records::Inbox::default(),
             outage_probes,

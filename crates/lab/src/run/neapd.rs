@@ -74,13 +74,13 @@ impl Daemon for Neap {
         let about = &lab.scenario.nodes[node];
         let peer = |&(neighbour, dir): &(NodeIx, _)| {
             let interface = hosts::interface(&lab.scenario, dir).into();
-            let Some(wiretap) = &lab.wiretap else {
+            if lab.wiretap.is_none() {
                 return toml::Table::from_iter([("interface".into(), interface)]);
-            };
+            }
             toml::Table::from_iter([
                 ("name".into(), interface),
                 ("endpoint".into(), hosts::endpoint(&lab.scenario, dir ^ 1).to_string().into()),
-                ("public_key".into(), wiretap.public_key(neighbour).into()),
+                ("public_key".into(), lab.keys.public(neighbour).into()),
             ])
         };
         let mut addresses = vec![format!("{}/128", hosts::ipv6(node))];
@@ -121,8 +121,9 @@ impl Daemon for Neap {
                 fs::write(Path::new(&files.state).join(POLICY_FILE), policy)?;
             }
         }
-        if let Some(wiretap) = &lab.wiretap {
-            wiretap.write_private_key(node, &files.key)?;
+        config.extend(lab.follower.is_some().then(|| ("sealed".into(), true.into())));
+        if lab.wiretap.is_some() || lab.directory.is_some() {
+            lab.keys.write_private(node, &files.key)?;
             config.insert("private_key_file".into(), files.key.as_str().into());
         }
         fs::write(&files.config, config.to_string())?;

@@ -16,6 +16,7 @@ use super::findings::{Batch, Finding, Outcome};
 use super::lab::Lab;
 use super::packet::Marker;
 use super::records::{Record, Seen};
+use super::sealed::namer::Namer;
 use super::sys::priority;
 
 const PERIOD: Nanos = 50 * MILLISECOND;
@@ -53,6 +54,7 @@ impl<'a> Recorder<'a> {
         priority::favoured();
         let Lab { clock, coordinator, .. } = self.lab;
         let mut waiting: Vec<Record> = Vec::new();
+        let mut namer = self.lab.follower.is_some().then(Namer::default);
         while !self.lab.finished.load(Relaxed) {
             let now = clock.now();
             if !self.lab.observed.load(Relaxed) {
@@ -63,7 +65,14 @@ impl<'a> Recorder<'a> {
             waiting.sort_by_key(|record| record.at);
             let settled = now.saturating_sub(SORTING);
             for record in waiting.drain(..waiting.partition_point(|record| record.at < settled)) {
-                self.take(record);
+                match &mut namer {
+                    Some(namer) => self.take_sealed(namer, record),
+                    None => self.take(record),
+                }
+            }
+            if let Some(namer) = &mut namer {
+                namer.advance(settled);
+                namer.named.drain(..).for_each(|record| self.take(record));
             }
             self.give_up(settled);
             if !self.journeys.is_empty() {
@@ -101,6 +110,17 @@ impl<'a> Recorder<'a> {
 
     fn dest(&self, marker: Marker) -> Option<usize> {
         self.lab.scenario.flows.get(marker.flow as usize).map(|flow| flow.to)
+    }
+
+    /// A loop counts at once, as the packet may never get a name. If it does, the judge counts it again.
+    fn take_sealed(&mut self, namer: &mut Namer, record: Record) {
+        let Lab { scenario, paths, .. } = self.lab;
+        if let Seen::Hop { marker: Marker { flow, path, .. }, .. } = record.seen
+            && paths.has_just_circled(path)
+        {
+            self.find(record.at, Finding::Circled { flow, nodes: paths.nodes(path) });
+        }
+        namer.take(record, |dir, flow| scenario.ends(dir as usize).1 == scenario.flows[flow as usize].to);
     }
 
     fn take(&mut self, Record { at, seen }: Record) {

@@ -18,9 +18,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
+use neap_core::Time;
 use neap_judge::Fate;
 use neap_judge::terms::{STALL, drops_most};
 use neap_packet::offload::FRAME_HEADER;
+use neap_packet::pieces::{self, Reassembly};
 use neap_scenario::{Action, DirIx, Dropped, MILLISECOND, Nanos, Network, NodeIx, Payload, Pipe, SECOND};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use rand::SeedableRng;
@@ -37,6 +39,7 @@ use super::packet::{
 use super::parts::transport::Outgoing;
 use super::paths::Known;
 use super::records::{Outbox, Seen};
+use super::sealed::follower::Followed;
 use super::stays::Sending;
 use super::sys::priority;
 use super::tallies::ShaperTally;
@@ -60,6 +63,8 @@ struct Direction<'a> {
     next_use: Option<Nanos>,
     sending: Sending,
     copies: CopyReader,
+    /// Only a sealed fleet's pieces are joined.
+    pieces: Reassembly,
 }
 
 /// What a direction has been offered since the last sample.
@@ -121,6 +126,7 @@ impl<'a> Shaper<'a> {
                 next_use: scenario.is_possible(dir).then_some(0),
                 sending: Sending::default(),
                 copies: CopyReader::default(),
+                pieces: Reassembly::default(),
             });
         }
         Ok(Self {
@@ -232,6 +238,15 @@ impl<'a> Shaper<'a> {
             Some(Entered::NotWireGuard) | None => (classify(packet), HEADERS..packet.len(), true),
         };
         let copy = packet.get_mut(start..end).is_some_and(|datagram| direction.copies.is_copy(datagram));
+        let sealed = lab.follower.as_ref().filter(|_| kind == Kind::Other).and_then(|follower| {
+            // The piece that completes a packet stands for it.
+            let datagram = match packet.get_mut(start..end)? {
+                piece if pieces::is_piece(piece) => direction.pieces.add(Time(now / 1000), piece).ok()??,
+                whole => whole,
+            };
+            follower.identify(now, direction.from, lab.clock.zero().is_none_or(|zero| now < zero), datagram)
+        });
+        let kind = sealed.filter(|it| !it.is_segment).map_or(kind, |it| Kind::Probe(it.marker));
         let payload = if let Kind::Control | Kind::Upkeep = kind { Payload::Control } else { Payload::Data };
         let waited = direction.pipe.queue_delay(now);
         let outcome = direction.pipe.try_offer(now, packet.len(), payload, &mut self.rng);
@@ -282,15 +297,20 @@ impl<'a> Shaper<'a> {
                 };
                 let end = unpadded(&packet[..end]).len();
                 self.count_protected(index, marker.flow as usize, copy, end);
-                self.follow_probe(
-                    now,
-                    index,
-                    Marker { copy, ..marker },
-                    &mut packet[..end],
-                    outcome.map_err(fate),
-                )
+                let (marker, outcome) = (Marker { copy, ..marker }, outcome.map_err(fate));
+                self.follow_probe(now, index, marker, outcome).and_then(|(marker, arrives)| match sealed {
+                    Some(sealed) => self.remember(now, index, sealed, marker),
+                    None => self.write_probe(now, index, (marker, arrives), &mut packet[..end]),
+                })
             }
-            Kind::Other if outcome.is_ok() => self.follow_segment(now, index, copy, &mut packet[..end]),
+            Kind::Other if outcome.is_ok() => match sealed {
+                Some(sealed @ Followed { marker, .. }) => {
+                    let path =
+                        self.follow_segment(now, index, (marker.flow as usize, marker.path), (copy, end));
+                    self.remember(now, index, sealed, Marker { path, ..marker })
+                }
+                None => self.write_segment(now, index, copy, &mut packet[..end]),
+            },
             _ => None,
         };
 
@@ -305,15 +325,14 @@ impl<'a> Shaper<'a> {
         self.outgoing.load(now, direction.dir, flight, path);
     }
 
-    /// `outcome` is when it arrives, or else how the tunnel dropped it.
+    /// `outcome` is when it arrives, or else how the tunnel dropped it. Gives the marker that it arrives with, and that time.
     fn follow_probe(
         &mut self,
         now: Nanos,
         index: usize,
         mut marker: Marker,
-        packet: &mut [u8],
         outcome: Result<Nanos, Fate>,
-    ) -> Option<Trail> {
+    ) -> Option<(Marker, Nanos)> {
         self.note_relaying(now, index, marker.flow as usize);
         let direction = &self.directions[index];
         let paths = &self.lab.paths;
@@ -325,28 +344,56 @@ impl<'a> Shaper<'a> {
                 paths.extend(&mut self.known_paths, marker.path, self.lab.scenario.hop(direction.dir));
         }
         let arrives = outcome.map_err(|fate| self.outbox.push(now, Seen::Dropped { marker, fate })).ok()?;
+        self.outbox.push(now, Seen::Hop { marker, dir: direction.dir as u32, arrives });
+        Some((marker, arrives))
+    }
+
+    fn write_probe(
+        &self,
+        now: Nanos,
+        index: usize,
+        (marker, arrives): (Marker, Nanos),
+        packet: &mut [u8],
+    ) -> Option<Trail> {
         marker.write(packet);
         if let Some(so_far) = Timing::read(marker, packet) {
-            let in_hosts = so_far.in_hosts + direction.sending.idle(marker.sent + so_far.arrives..now);
-            Timing { arrives: arrives.saturating_sub(marker.sent), in_hosts }.write(marker, packet);
+            let idle = self.directions[index].sending.idle(marker.sent + so_far.arrives..now);
+            Timing { arrives: arrives.saturating_sub(marker.sent), in_hosts: so_far.in_hosts + idle }
+                .write(marker, packet);
         }
-        self.outbox.push(now, Seen::Hop { marker, dir: direction.dir as u32, arrives });
         Some(Trail::of_probe(packet.len()))
     }
 
-    /// TCP segments are too many to record, so only one that comes back to a node is.
-    fn follow_segment(&mut self, now: Nanos, index: usize, copy: bool, packet: &mut [u8]) -> Option<Trail> {
+    /// Nothing can be written into a sealed packet, so it has no trail.
+    fn remember(&self, now: Nanos, index: usize, packet: Followed, marker: Marker) -> Option<Trail> {
+        self.lab.follower.as_ref()?.send_on(now, self.directions[index].to, packet, marker);
+        None
+    }
+
+    /// TCP segments are too many to record, so only one that comes back to a node is. Gives its path, which was `before`.
+    fn follow_segment(
+        &mut self,
+        now: Nanos,
+        index: usize,
+        (flow, before): (usize, u32),
+        (copy, bytes): (bool, usize),
+    ) -> u32 {
         let lab = self.lab;
-        let flow = lab.bulk.flow_of(&lab.scenario, packet)?;
         self.note_relaying(now, index, flow);
-        self.count_protected(index, flow, copy, packet.len());
-        let (direction, trail) = (&self.directions[index], Trail::of_segment(packet.len()));
-        let before = trail.read(packet).unwrap_or(direction.from as u32);
-        let path = lab.paths.extend(&mut self.known_paths, before, lab.scenario.hop(direction.dir));
-        trail.write(packet, path);
+        self.count_protected(index, flow, copy, bytes);
+        let path =
+            lab.paths.extend(&mut self.known_paths, before, lab.scenario.hop(self.directions[index].dir));
         if lab.paths.has_just_circled(path) {
             self.outbox.push(now, Finding::Circled { flow: flow as u32, nodes: lab.paths.nodes(path) });
         }
+        path
+    }
+
+    fn write_segment(&mut self, now: Nanos, index: usize, copy: bool, packet: &mut [u8]) -> Option<Trail> {
+        let flow = self.lab.bulk.flow_of(&self.lab.scenario, packet)?;
+        let trail = Trail::of_segment(packet.len());
+        let before = trail.read(packet).unwrap_or(self.directions[index].from as u32);
+        trail.write(packet, self.follow_segment(now, index, (flow, before), (copy, packet.len())));
         Some(trail)
     }
 

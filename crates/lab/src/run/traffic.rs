@@ -46,15 +46,19 @@ pub fn thin(scenario: &mut Scenario, share: f64) {
     });
 }
 
-/// The source port of a flow's probes.
-pub fn port(flow: FlowIx) -> u16 {
+pub fn usual_port(flow: FlowIx) -> u16 {
     10_000 + (flow % 55_000) as u16
+}
+
+/// The source port of a flow's probes.
+pub fn port(lab: &Lab, flow: FlowIx) -> u16 {
+    lab.follower.as_ref().map_or(usual_port(flow), |it| it.ports[flow])
 }
 
 /// Sends a probe `to` a node, with the source and ports of `flow`.
 pub fn send(lab: &Lab, flow: FlowIx, to: NodeIx, marker: Marker, scratch: &mut Vec<u8>) {
     let Flow { from, .. } = lab.scenario.flows[flow];
-    build_probe(scratch, hosts::ipv6(from), hosts::ipv6(to), port(flow), marker);
+    build_probe(scratch, hosts::ipv6(from), hosts::ipv6(to), port(lab, flow), marker);
     // Without a route this fails, and the probe is lost like any other that never arrives.
     let _ = lab.hosts[from].sender.send_to(scratch, &SocketAddrV6::new(hosts::ipv6(to), 0, 0, 0).into());
 }

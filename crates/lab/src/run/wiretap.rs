@@ -5,22 +5,18 @@
 //! it enters a tunnel, and sealed again as it leaves. A handshake is passed on step by step, so it takes the same
 //! round trip, and meets the same cuts and loss, as it would from end to end.
 
-use std::fs::File;
-use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::OpenOptionsExt;
 use std::sync::{Arc, Mutex};
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use boringtun::noise::rate_limiter::RateLimiter;
 use boringtun::noise::{Packet, Tunn, TunnResult};
-use boringtun::x25519::{PublicKey, StaticSecret};
+use boringtun::x25519::PublicKey;
 use internet_checksum::Checksum;
-use neap_scenario::{DirIx, NodeIx, Scenario};
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use neap_scenario::{DirIx, Scenario};
 
+use super::node_keys::NodeKeys;
 use super::packet::{HEADERS, UDP, starts_ipv6};
+use super::sealed::hop_tap::{self, HopTap};
 
 /// A transport message's header and tag, and the frame's own header.
 const HEADER: usize = 16;
@@ -30,7 +26,6 @@ const FRAME: usize = 4;
 const LANE_OFFER: u8 = 0x72;
 
 pub struct Wiretap {
-    keys: Vec<StaticSecret>,
     /// By direction: what its sender talks to. The two directions of a tunnel are side by side. Only the
     /// part that hosts the sender uses an end.
     ends: Vec<Mutex<End>>,
@@ -40,6 +35,7 @@ struct End {
     tunnel: Tunn,
     /// The daemon's last initiation to have got into the tunnel. It is answered when the far daemon's answer is back.
     initiation: Vec<u8>,
+    hops: HopTap,
 }
 
 pub enum Entered {
@@ -61,11 +57,26 @@ pub fn is_visit(packet: &[u8]) -> bool {
     starts_ipv6(packet, UDP) && matches!(packet.get(HEADERS..), Some([1..=4, 1, 0, 0, ..]))
 }
 
+fn is_hop_message(packet: &[u8]) -> bool {
+    starts_ipv6(packet, UDP) && packet.get(HEADERS..).and_then(neap_tunnel::hop_front).is_some()
+}
+
+fn is_refused(frame: &[u8]) -> bool {
+    frame.get(FRAME) == Some(&LANE_OFFER) && !frame[FRAME..].starts_with(&hop_tap::OFFER)
+}
+
+fn set_checksum(packet: &mut [u8]) {
+    packet[HEADERS - 2..HEADERS].fill(0);
+    let mut sum = Checksum::new();
+    [&packet[8..], &[0; 1][..packet.len() % 2], &packet[4..6], &[0, UDP]]
+        .iter()
+        .for_each(|part| sum.add_bytes(part));
+    packet[HEADERS - 2..HEADERS]
+        .copy_from_slice(&Some(sum.checksum()).filter(|sum| *sum != [0, 0]).unwrap_or([0xff; 2]));
+}
+
 impl Wiretap {
-    pub fn new(scenario: &Scenario) -> Self {
-        let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
-        let keys: Vec<_> =
-            scenario.nodes.iter().map(|_| StaticSecret::from(rng.random::<[u8; 32]>())).collect();
+    pub fn new(scenario: &Scenario, NodeKeys(keys): &NodeKeys) -> Self {
         let public: Vec<_> = keys.iter().map(PublicKey::from).collect();
         let unlimited: Vec<_> = public.iter().map(|key| Arc::new(RateLimiter::new(key, u64::MAX))).collect();
         let end = |dir| {
@@ -78,22 +89,18 @@ impl Wiretap {
                 dir as u32 & 0xff_ffff,
                 Some(unlimited[to].clone()),
             );
-            Mutex::new(End { tunnel, initiation: Vec::new() })
+            Mutex::new(End { tunnel, initiation: Vec::new(), hops: HopTap::default() })
         };
-        Self { ends: (0..scenario.dirs()).map(end).collect(), keys }
-    }
-
-    pub fn public_key(&self, node: NodeIx) -> String {
-        BASE64_STANDARD.encode(PublicKey::from(&self.keys[node]))
-    }
-
-    pub fn write_private_key(&self, node: NodeIx, path: &str) -> io::Result<()> {
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-        file.write_all(BASE64_STANDARD.encode(&self.keys[node]).as_bytes())
+        Self { ends: (0..scenario.dirs()).map(end).collect() }
     }
 
     /// Takes a packet as it enters a tunnel. A transport message is opened in place.
     pub fn enter(&self, dir: DirIx, packet: &mut [u8], scratch: &mut [u8]) -> Entered {
+        if is_hop_message(packet) {
+            let datagram = self.ends[dir].lock().unwrap().hops.reveal(&mut packet[HEADERS..]);
+            return datagram
+                .map_or(Entered::Refused, |it| Entered::Opened(HEADERS + it.start..HEADERS + it.end));
+        }
         let is_data = match message(packet) {
             None if is_visit(packet) => return Entered::Overhead,
             None => return Entered::NotWireGuard,
@@ -102,14 +109,24 @@ impl Wiretap {
         };
         let message = &mut packet[HEADERS..];
         let length = match self.ends[dir].lock().unwrap().tunnel.decapsulate(None, message, scratch) {
-            TunnResult::WriteToTunnelV4(frame, _) if frame.get(FRAME) != Some(&LANE_OFFER) => frame.len(),
+            TunnResult::WriteToTunnelV4(frame, _) if !is_refused(frame) => frame.len(),
             TunnResult::Done if is_data => return Entered::Overhead,
             TunnResult::WriteToNetwork(_) => return Entered::Overhead,
             _ => return Entered::Refused,
         };
         let padded = message.len() - HEADER - TAG;
         message[HEADER..HEADER + padded].copy_from_slice(&scratch[..padded]);
-        Entered::Opened(HEADERS + HEADER + FRAME..HEADERS + HEADER + length.max(FRAME))
+        let datagram = HEADERS + HEADER + FRAME..HEADERS + HEADER + length.max(FRAME);
+        match &mut packet[datagram.clone()] {
+            offer if offer.starts_with(&hop_tap::OFFER) => {
+                self.ends[dir].lock().unwrap().hops.pass_offer(offer)
+            }
+            answer if answer.starts_with(&hop_tap::ANSWER) => {
+                self.ends[dir ^ 1].lock().unwrap().hops.pass_answer(answer)
+            }
+            _ => None,
+        };
+        Entered::Opened(datagram)
     }
 
     /// Notes that a packet which has entered will reach the far end.
@@ -121,9 +138,14 @@ impl Wiretap {
 
     /// Makes a packet that has crossed a tunnel into one that the far daemon takes. False if there can be none.
     pub fn leave(&self, dir: DirIx, packet: &mut [u8], scratch: &mut [u8]) -> bool {
+        if is_hop_message(packet) {
+            let is_known = self.ends[dir].lock().unwrap().hops.conceal(&mut packet[HEADERS..]).is_some();
+            set_checksum(packet);
+            return is_known;
+        }
         let Some(kind) = message(packet) else { return true };
         let message = &packet[HEADERS..];
-        let End { tunnel, initiation } = &mut *self.ends[dir ^ 1].lock().unwrap();
+        let End { tunnel, initiation, .. } = &mut *self.ends[dir ^ 1].lock().unwrap();
         if !matches!(kind, Packet::PacketData(_)) {
             // This is the library's only clock. Without it, a late packet would make old keys current again.
             tunnel.update_timers(scratch);
@@ -143,13 +165,7 @@ impl Wiretap {
             return false;
         }
         packet[HEADERS..].copy_from_slice(made);
-        packet[HEADERS - 2..HEADERS].fill(0);
-        let mut sum = Checksum::new();
-        [&packet[8..], &[0; 1][..packet.len() % 2], &packet[4..6], &[0, UDP]]
-            .iter()
-            .for_each(|part| sum.add_bytes(part));
-        packet[HEADERS - 2..HEADERS]
-            .copy_from_slice(&Some(sum.checksum()).filter(|sum| *sum != [0, 0]).unwrap_or([0xff; 2]));
+        set_checksum(packet);
         true
     }
 }

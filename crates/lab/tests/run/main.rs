@@ -15,6 +15,15 @@ use world::*;
 
 #[test]
 fn everyday_tools_work_across_hops_in_both_ip_versions() {
+    everyday_tools_work("neap");
+}
+
+#[test]
+fn so_they_do_where_relays_cannot_read_the_packets() {
+    everyday_tools_work("neap --sealed --encrypted");
+}
+
+fn everyday_tools_work(daemon: &str) {
     let world = World::new(12, &CHAIN, json!([]), json!([]));
     let [[tools4, server4], [tools6, server6]] = [4, 6].map(|version| {
         let [server, served] = iperf3_server(5200 + version);
@@ -24,7 +33,7 @@ fn everyday_tools_work_across_hops_in_both_ip_versions() {
         );
         [tools, server]
     });
-    let report = world.play("neap", &[("a", &tools4), ("a", &tools6), ("d", &server4), ("d", &server6)]);
+    let report = world.play(daemon, &[("a", &tools4), ("a", &tools6), ("d", &server4), ("d", &server6)]);
     for (command, version) in [4, 6].into_iter().enumerate() {
         assert_eq!(report["run"]["commands"][command]["exit_code"], 0);
         assert!(world.read(&format!("ping{version}")).contains("3 received"));
@@ -40,6 +49,11 @@ fn everyday_tools_work_across_hops_in_both_ip_versions() {
 #[test]
 fn neap_routes_round_a_cut_and_restarts_safely() {
     cut_and_restart("neap", &[]);
+}
+
+#[test]
+fn sealed_packets_are_followed_by_their_headers() {
+    assert_eq!(cut_and_restart("neap --sealed", &[])["run"]["sealed"], true);
 }
 
 #[test]

@@ -52,6 +52,34 @@ fn split(front: Front, message: &mut [u8]) -> (&mut [[u8; 8]], Checksum) {
     (covered, checksum)
 }
 
+/// Masks and unmasks the messages of one secret, and keeps no counter or window. It is for the lab, which stands in the middle
+/// of each tunnel.
+pub struct HopCipher(Wiped<Keys>);
+
+impl HopCipher {
+    /// `shared` is the X25519 value of the two keys in this answer.
+    pub fn new(answer: &[u8], shared: &[u8]) -> Self {
+        Self(derive(&crate::agreement::secret(answer, shared)))
+    }
+
+    /// Says where in the message its datagram lies, if it is authentic.
+    pub fn reveal(&self, front: Front, message: &mut [u8]) -> Option<std::ops::Range<usize>> {
+        let (covered, rest) = split(front, message);
+        self.0.reveal(front, covered, rest).map(|()| FRONT..FRONT + usize::from(front.length))
+    }
+
+    pub fn conceal(&self, front: Front, message: &mut [u8]) {
+        conceal(&self.0, front, message);
+    }
+}
+
+#[inline]
+fn conceal(keys: &Keys, front: Front, message: &mut [u8]) {
+    let (covered, rest) = split(front, message);
+    let tag = keys.conceal(front, covered, rest);
+    message[..FRONT].copy_from_slice(Front { tag, ..front }.words::<[u8; 8]>().as_flattened());
+}
+
 enum Counter {
     Own(u64),
     Lent(&'static SealingSlot, Loan),
@@ -83,10 +111,7 @@ impl HopKey {
             Counter::Lent(slot, loan) => slot.reserve(*loan, count),
         }?;
         for (message, counter) in messages.chunks_mut(stride).zip(first..) {
-            let front = Front { counter, ..hop_front(message)? };
-            let (covered, rest) = split(front, message);
-            let tag = self.keys.conceal(front, covered, rest);
-            message[..FRONT].copy_from_slice(Front { tag, ..front }.words::<[u8; 8]>().as_flattened());
+            conceal(&self.keys, Front { counter, ..hop_front(message)? }, message);
         }
         Some(first)
     }

@@ -21,7 +21,7 @@ use neap_packet::RateLimit;
 use parking_lot::Mutex;
 use ring::hkdf::Prk;
 
-pub use self::keys::{HopKey, frame_hop, hop_front};
+pub use self::keys::{HopCipher, HopKey, frame_hop, hop_front};
 use self::keys::{OpeningKey, noise};
 use crate::agreement::{Agreed, Agreements, Suite};
 use crate::message::Refused;
