@@ -4,6 +4,7 @@ use neap_core::{LinkId, NodeId};
 use neap_header::WORD;
 use neap_sealing::SealingKey;
 
+use crate::fate::Fate;
 use crate::header::{Header, Slots, Trail};
 use crate::ip::IpPacket;
 use crate::sealed;
@@ -61,6 +62,6 @@ pub trait Output {
     fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize;
     /// Hands a packet to this host.
     fn deliver(&mut self, packet: &IpPacket<'_>);
-    /// Keeps a packet of this node's own, to [send it](crate::Switch::send_own) once there is a key for `dest`.
-    fn await_key(&mut self, dest: NodeId, packet: &[u8]);
+    /// Takes a packet of this node's own that lacks a key or a route, to [send it](crate::Switch::send_own) again if that may come.
+    fn keep(&mut self, dest: NodeId, packet: &[u8], lack: Fate);
 }

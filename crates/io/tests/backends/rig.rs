@@ -143,9 +143,7 @@ pub fn datagram(from: u8, to: u8, payload: &[u8]) -> Vec<u8> {
             packet.size()
         }
 
-        fn await_key(&mut self, _: NodeId, _: &[u8]) {
-            unreachable!("no key is missing");
-        }
+        fn keep(&mut self, _: NodeId, _: &[u8], _: neap_packet::Fate) {}
 
         fn deliver(&mut self, _: &IpPacket<'_>) {
             panic!("it is for another node");

@@ -5,7 +5,7 @@ use neap_core::Span;
 use crate::network::Network;
 
 #[test]
-fn sessions_keep_their_server_when_their_lan_changes_gateways_even_after_its_restart() {
+pub fn sessions_keep_their_server_when_their_lan_changes_gateways_even_after_its_restart() {
     for restarts in [false, true] {
         let mut network = Network::new(4, &[(1, 3), (2, 4)]);
         network.plug_delayed(&[(1, 2, 20)]);

@@ -64,7 +64,7 @@ fn a_stream_of_short_low_flows_pushes_no_game_off_a_full_tunnel() {
 
 /// Each stream takes 4 Mbit/s, and the relay's tunnel carries 10.
 #[test]
-fn a_relay_honours_the_ingresss_classes_and_a_reload_changes_them_for_running_flows() {
+pub fn a_relay_honours_the_ingresss_classes_and_a_reload_changes_them_for_running_flows() {
     for is_encrypted in [false, true] {
         let mut network = Network::new(3, if is_encrypted { &[] } else { &[(1, 2), (2, 3)] });
         network.plug_delayed(if is_encrypted { &[(1, 2, 1), (2, 3, 1)] } else { &[] });
@@ -95,7 +95,7 @@ fn a_relay_honours_the_ingresss_classes_and_a_reload_changes_them_for_running_fl
 }
 
 #[test]
-fn a_marked_flood_takes_half_of_a_tunnel_and_delays_no_light_flow() {
+pub fn a_marked_flood_takes_half_of_a_tunnel_and_delays_no_light_flow() {
     let mut network = Network::new(2, &[(1, 2)]);
     narrow(&mut network, 1, 2, 5.0, 100);
     network.start_all();

@@ -69,7 +69,7 @@ fn a_restart_of_either_end_sends_no_packet_of_a_detour_by_the_full_tunnel() {
 }
 
 #[test]
-fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
+pub fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
     let (mut network, streams) = overflowing_triangle(5, SHORT_QUEUE_MS);
     assert_eq!(lost_by_restart_of(&mut network, 1, &streams), 0);
     // The new daemon has no state, so it soon measures the tunnel again. That overflows the tunnel's short queue.

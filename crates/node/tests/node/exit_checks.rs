@@ -37,7 +37,7 @@ fn stays_at(network: &mut Network, exit: usize, seconds: u64) -> bool {
 }
 
 #[test]
-fn an_exit_that_fails_a_target_is_left_within_four_seconds_and_is_shunned_until_it_passes() {
+pub fn an_exit_that_fails_a_target_is_left_within_four_seconds_and_is_shunned_until_it_passes() {
     for (phase, is_other_dead) in [(0, false), (300, true), (900, false)] {
         let mut network = with_two_exits();
         if is_other_dead {

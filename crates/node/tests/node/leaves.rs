@@ -28,7 +28,7 @@ fn updates_heard(network: &Network, node: usize) -> u64 {
 }
 
 #[test]
-fn a_leafs_restart_loses_nothing_and_is_little_news() {
+pub fn a_leafs_restart_loses_nothing_and_is_little_news() {
     let mut network = start(sites());
     let streams = [1, 4, 5, 6, 8].map(|other| network.streams_between(3, other));
     let before = updates_heard(&network, 8);

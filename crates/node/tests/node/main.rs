@@ -1,6 +1,7 @@
 //! Whole nodes, each with its forwarding plane, on a network in virtual time.
 //!
-//! `NEAP_SEED` gives the nodes other random numbers, and the wires other noise.
+//! `NEAP_SEED` gives the nodes other random numbers, and the wires other noise. `NEAP_SEALED=1` has every fleet without a policy
+//! seal from end to end, which the tests that read packets on the wire do not expect.
 
 mod answers;
 mod anycast;
@@ -28,6 +29,7 @@ mod planned;
 mod policies;
 mod protection;
 mod restarts;
+mod sealed;
 mod series;
 mod shortcuts;
 mod sick_gateways;

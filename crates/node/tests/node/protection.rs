@@ -87,7 +87,7 @@ fn nothing_is_lost_or_late_when_either_path_fails() {
 
 /// The second size fills the device's MTU, so that the number takes the packet over the tunnel's.
 #[test]
-fn a_sole_path_that_loses_2_percent_leaves_a_tenth_of_that() {
+pub fn a_sole_path_that_loses_2_percent_leaves_a_tenth_of_that() {
     for size in [100, 1322] {
         let (mut network, stream) = start(build(4, &[(1, 2, 20), (2, 3, 1), (3, 4, 1)]), 4, size);
         let before = network.until_nothing_is_lost(&[stream]);
@@ -137,7 +137,7 @@ fn the_ingress_shows_exactly_what_was_saved_and_what_was_not() {
 }
 
 #[test]
-fn an_orderly_restart_of_any_node_loses_nothing() {
+pub fn an_orderly_restart_of_any_node_loses_nothing() {
     for (nodes, tunnels, restarted) in
         [(4, &DIAMOND[..], &[4, 1, 2, 3][..]), (3, &[(1, 2, 40), (2, 3, 1)], &[3, 1])]
     {
@@ -211,7 +211,7 @@ fn a_replay_delivers_nothing_however_late_it_comes() {
 
 /// The egress is back before the copies of what it last delivered have arrived.
 #[test]
-fn a_crashed_egress_delivers_nothing_again_and_is_soon_protected() {
+pub fn a_crashed_egress_delivers_nothing_again_and_is_soon_protected() {
     let (mut network, stream) = start(build(4, &[(1, 2, 100), (2, 4, 1), (1, 3, 190), (3, 4, 1)]), 4, 100);
     network.crash(4);
     network.start(4);

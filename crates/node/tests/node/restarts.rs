@@ -75,7 +75,7 @@ fn a_restart_loses_no_packet_to_or_from_a_neighbour_or_a_node_beyond() {
 
 /// Node 2 delivers one stream and relays the other. After a long stall, the link has its next epoch by then.
 #[test]
-fn a_restart_loses_no_packet_that_the_neighbour_reads_after_the_goodbye() {
+pub fn a_restart_loses_no_packet_that_the_neighbour_reads_after_the_goodbye() {
     for (is_encrypted, is_long) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut network = Network::new(3, if is_encrypted { &[(2, 3)] } else { &[(1, 2), (2, 3)] });
         if is_encrypted {
@@ -240,7 +240,7 @@ fn join(network: &mut Network, node: usize) {
 }
 
 #[test]
-fn a_restart_loses_nothing_of_a_connection_to_the_nodes_anycast_address() {
+pub fn a_restart_loses_nothing_of_a_connection_to_the_nodes_anycast_address() {
     let mut network = anycast_pair();
     [2, 3].into_iter().for_each(|node| join(&mut network, node));
     let streams = ANYCAST.map(|address| network.stream_to(1, 2, address));
@@ -323,7 +323,7 @@ fn a_restart_loses_nothing_on_a_slow_disk_or_on_one_that_it_cannot_wait_for() {
 }
 
 #[test]
-fn a_restart_loses_nothing_on_a_path_that_silently_drops_large_packets() {
+pub fn a_restart_loses_nothing_on_a_path_that_silently_drops_large_packets() {
     let mut network = Network::new(2, &[(1, 2)]);
     network.keep_state(1);
     network.start_all();
@@ -399,7 +399,7 @@ fn what_has_waited_for_a_restart_overflows_no_tunnel() {
 }
 
 #[test]
-fn two_neighbours_that_restart_together_lose_nothing() {
+pub fn two_neighbours_that_restart_together_lose_nothing() {
     let mut network = Network::new(2, &[]);
     network.plug_delayed(&[(1, 2, 20)]);
     (1..=2).for_each(|node| network.keep_state(node));
@@ -476,7 +476,7 @@ fn a_dead_peer_that_has_a_new_endpoint_gets_the_whole_wait() {
 }
 
 #[test]
-fn the_restart_of_a_sole_relay_loses_nothing() {
+pub fn the_restart_of_a_sole_relay_loses_nothing() {
     let lost = |tunnels: &[_]| {
         let mut network = Network::running(4, tunnels);
         network.run_for(Span::secs(10));

@@ -2,8 +2,8 @@
 
 mod flows;
 mod forbidden;
-mod probes;
-mod repeats;
+pub mod probes;
+pub mod repeats;
 mod seeded;
 mod unseen;
 
@@ -145,7 +145,7 @@ fn spikes_and_a_lasting_rise_in_one_direction_are_measured_by_unsynchronised_clo
 }
 
 #[test]
-fn bursts_of_loss_are_counted_exactly_and_the_senders_pause_is_no_gap() {
+pub fn bursts_of_loss_are_counted_exactly_and_the_senders_pause_is_no_gap() {
     let (mut network, game) = line_with(unsynchronise);
     for burst_ms in [20, 140, 300, 60] {
         network.wire(1, 2).drop_if(is_data);

@@ -1,6 +1,6 @@
 //! Tenants on whole nodes. Node `n` has 10.1.0.n for the tenant `acme`, and 10.2.0.n for `bolt`.
 
-mod errors;
+pub mod errors;
 pub mod relays;
 
 use neap_api::control::flows::{Query, Sender};
@@ -129,7 +129,7 @@ fn a_reload_opens_and_closes_running_flows_and_shows_until_all_nodes_have_it() {
 
 /// Each stream offers 8 Mbit/s, and the relay's tunnel carries 10.
 #[test]
-fn a_relay_shares_by_weight_among_many_senders_that_mark_their_packets() {
+pub fn a_relay_shares_by_weight_among_many_senders_that_mark_their_packets() {
     let mut network = network(4, &[(1, 3), (2, 3), (3, 4)], &[1, 2, 3, 4]);
     narrow(&mut network, 3, 4, 10.0, 100);
     network.start_all();

@@ -19,8 +19,8 @@ pub(super) fn tell(view: View<'_>, dest: NodeId, message: Carried, rest: &[u8], 
 }
 
 fn send_or_wait(view: View<'_>, dest: NodeId, packet: &[u8], output: &mut impl Output) {
-    if Switch::send_own(view, dest, packet, output) == Fate::NoKey {
-        output.await_key(dest, packet);
+    if let Err(lack) = Switch::send_own(view, dest, packet, output) {
+        output.keep(dest, packet, lack);
     }
 }
 
@@ -32,7 +32,8 @@ pub(super) fn send_unsealed(
     packet: &[u8],
     output: &mut impl Output,
 ) {
-    send(view, (dest, None), links, packet, output);
+    // The handshake repeats what finds no route.
+    _ = send(view, (dest, None), links, packet, output);
 }
 
 fn send(
@@ -41,11 +42,11 @@ fn send(
     links: &[LinkId],
     packet: &[u8],
     output: &mut impl Output,
-) {
-    if let Ok(hop) = Hop::first(view.table, dest, links) {
-        let header = Header { priority: Priority::High, ..Header::plain(dest) };
-        output.send(hop.link, &hop.start(view.table, header, Tenancy::NONE, (packet, key)));
-    }
+) -> Result<(), Fate> {
+    let (hop, header) =
+        (Hop::first(view.table, dest, links)?, Header { priority: Priority::High, ..Header::plain(dest) });
+    output.send(hop.link, &hop.start(view.table, header, Tenancy::NONE, (packet, key)));
+    Ok(())
 }
 
 impl Switch {
@@ -55,13 +56,13 @@ impl Switch {
         }
     }
 
-    /// Sends a packet of this node's own, unless it must wait for a key. One that has no route is given up.
-    pub fn send_own(view: View<'_>, dest: NodeId, packet: &[u8], output: &mut impl Output) -> Fate {
-        match view.key_for(dest) {
-            Ok(key) => send(view, (dest, key), &[], packet, output),
-            Err(Fate::NoKey) => return Fate::NoKey,
-            Err(_) => {}
-        }
-        Fate::Ignored
+    /// Sends a packet of this node's own, unless it lacks a key or a route.
+    pub fn send_own(
+        view: View<'_>,
+        dest: NodeId,
+        packet: &[u8],
+        output: &mut impl Output,
+    ) -> Result<(), Fate> {
+        send(view, (dest, view.key_for(dest)?), &[], packet, output)
     }
 }

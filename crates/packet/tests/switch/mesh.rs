@@ -27,9 +27,7 @@ impl Output for Seen {
         packet.size() + OUTER_HEADERS
     }
 
-    fn await_key(&mut self, _: NodeId, _: &[u8]) {
-        unreachable!("no key is missing");
-    }
+    fn keep(&mut self, _: NodeId, _: &[u8], _: Fate) {}
 
     fn deliver(&mut self, packet: &IpPacket<'_>) {
         self.0.push((None, packet.bytes().to_vec()));
@@ -116,7 +114,7 @@ impl Mesh {
     /// Has node 1 send any bytes to a node, with a true seal, and [follows](Self::follow) them.
     pub fn follow_own(&self, dest: NodeId, packet: &[u8], traffic: &Arc<Traffic>) {
         let mut seen = Seen::default();
-        Switch::send_own(self.view(1), dest, packet, &mut seen);
+        Switch::send_own(self.view(1), dest, packet, &mut seen).unwrap();
         self.follow(seen.0.remove(0).1, traffic);
     }
 

@@ -63,9 +63,7 @@ impl Output for Paced {
         packet.size() + OVERHEAD
     }
 
-    fn await_key(&mut self, _: NodeId, _: &[u8]) {
-        unreachable!("no key is missing");
-    }
+    fn keep(&mut self, _: NodeId, _: &[u8], _: neap_packet::Fate) {}
 
     fn deliver(&mut self, _: &IpPacket<'_>) {
         unreachable!()

@@ -176,9 +176,7 @@ fn later_fragments_belong_to_the_tenant_of_the_firsts_vni() {
             packet.size()
         }
 
-        fn await_key(&mut self, _: NodeId, _: &[u8]) {
-            unreachable!("no key is missing");
-        }
+        fn keep(&mut self, _: NodeId, _: &[u8], _: Fate) {}
 
         fn deliver(&mut self, _: &IpPacket<'_>) {}
     }

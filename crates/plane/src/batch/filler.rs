@@ -193,7 +193,7 @@ impl Output for Filler<'_> {
         self.batch.joiner.push(packet);
     }
 
-    fn await_key(&mut self, dest: NodeId, packet: &[u8]) {
-        self.wait_own(dest, packet);
+    fn keep(&mut self, dest: NodeId, packet: &[u8], lack: Fate) {
+        self.wait_own(lack, dest, packet);
     }
 }

@@ -111,6 +111,8 @@ pub struct Machine {
     /// The text of its configuration file.
     pub config: String,
     pub key: PrivateKey,
+    /// With this, a node that follows no policy seals all the same. It takes nothing from it but the keys.
+    pub(super) directory: Option<Arc<Policy>>,
     pub interfaces: BTreeMap<String, Interface>,
     /// The host's addresses and networks outside the overlay.
     pub attached: Vec<IpNet>,
@@ -155,6 +157,7 @@ impl Machine {
                  change_log = 'changes'\nprivate_key_file = 'key'\n"
             ),
             key: PrivateKey::new([node as u8; 32]),
+            directory: None,
             interfaces: BTreeMap::new(),
             attached: Vec::new(),
             on_uplinks: Vec::new(),
@@ -187,7 +190,10 @@ impl Machine {
         Config { version: Config::version_of(&self.config), ..config }
     }
 
-    fn host(&self, config: Arc<Config>) -> Host {
+    fn host(&self, mut config: Arc<Config>) -> Host {
+        if self.directory.is_some() && !config.follows_policy() {
+            config = Config { sealed: true, policy: self.directory.clone(), ..Config::clone(&config) }.into();
+        }
         let mut record = config.record();
         if self.has_lost_its_networks {
             record = config.record_with([].into_iter());

@@ -5,6 +5,7 @@ mod clock;
 mod commands;
 mod host_clock;
 mod machine;
+mod sealing;
 mod stream;
 mod wire;
 
@@ -23,6 +24,7 @@ pub use self::commands::Outcome;
 use self::commands::{Job, Threads, Wait};
 pub use self::host_clock::HostClock;
 use self::machine::Machine;
+pub use self::sealing::sealed;
 pub use self::stream::{Stream, StreamId};
 use self::wire::Wire;
 pub use self::wire::{Shaper, is_of_a_visit, length, underlay_address, withhold};
@@ -62,6 +64,9 @@ impl Network {
         network.set_time(network.now);
         for &(a, b) in tunnels {
             network.plug((a, &format!("to{b}")), (b, &format!("to{a}")));
+        }
+        if sealing::is_wanted() {
+            network.seal();
         }
         network
     }

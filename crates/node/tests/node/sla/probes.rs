@@ -10,7 +10,7 @@ fn line_with_prober() -> (Network, StreamId, StreamId) {
 }
 
 #[test]
-fn a_traceroute_leaves_the_figures_as_they_were() {
+pub fn a_traceroute_leaves_the_figures_as_they_were() {
     for every_ms in [1, 100, 400] {
         let (mut network, game, prober) = line_with_prober();
         (network[prober].call_length, network[prober].every) = (1, Span::millis(every_ms));

@@ -31,7 +31,7 @@ fn send_twins(network: &mut Network, game: StreamId, rounds: usize, times: usize
 }
 
 #[test]
-fn repeated_packets_hide_no_loss() {
+pub fn repeated_packets_hide_no_loss() {
     for share in [0.05, 0.25, 1.0] {
         let (mut network, game) = repeating_line(2, share, false);
         let (row, _) = finish(&mut network, game);

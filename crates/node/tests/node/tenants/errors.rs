@@ -148,7 +148,7 @@ fn an_error_passes_another_gateway_once_that_has_carried_an_answer_of_the_flow()
 }
 
 #[test]
-fn the_receiver_refuses_a_made_up_error_by_itself() {
+pub fn the_receiver_refuses_a_made_up_error_by_itself() {
     let mut network = network(2, &[(1, 2)], &[1]);
     network.configure(2, SERVERS);
     network.start_all();

@@ -57,7 +57,11 @@ impl Filler<'_> {
             let mut relay = |is_direct: bool| {
                 let sender = match packet.source {
                     Source::Host => return self.ingress(&mut packet.bytes, switch),
-                    Source::Own(dest) => return Switch::send_own(snapshot.view(), dest, &packet.bytes, self),
+                    Source::Own(dest) => {
+                        return Switch::send_own(snapshot.view(), dest, &packet.bytes, self)
+                            .err()
+                            .unwrap_or(Fate::Ignored);
+                    }
                     Source::Tunnel(sender) => sender,
                     Source::Early(_) => return Fate::NoRoute,
                 };
@@ -140,9 +144,12 @@ impl Filler<'_> {
         }
     }
 
-    /// Has a packet of this node's own wait for a key.
-    pub(super) fn wait_own(&mut self, dest: NodeId, packet: &[u8]) {
-        let (fate, source, mut bytes) = (Fate::NoKey, Source::Own(dest), packet.to_vec());
+    /// Has a packet of this node's own wait for a key, or for its node's restart.
+    pub(super) fn wait_own(&mut self, fate: Fate, dest: NodeId, packet: &[u8]) {
+        if fate != Fate::NoKey && !self.snapshot.awaited.nodes.contains(&dest) {
+            return;
+        }
+        let (source, mut bytes) = (Source::Own(dest), packet.to_vec());
         let key = self.plane.waiting.key(self.snapshot.table.me(), source, &mut bytes, Some(dest));
         let (since, until) = (self.now, self.now + RESTART_WAIT);
         let packet = Packet { since, until, fate, source, dest: Some(dest), has_arrived: false, bytes };
