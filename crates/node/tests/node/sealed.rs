@@ -78,7 +78,9 @@ fn first_packets_wait_for_one_round_trip_and_arrive_in_order_beside_a_flood_to_a
 
 #[test]
 fn a_relay_that_alters_unseals_or_replays_packets_has_none_delivered_and_is_left() {
-    let faults: [fn(&mut Vec<u8>, &mut Vec<u8>); 4] = [
+    /// It gets a datagram, and room to keep one in.
+    type Fault = fn(&mut Vec<u8>, &mut Vec<u8>);
+    let faults: [Fault; 4] = [
         |it, _| *it.iter_mut().nth_back(20).unwrap() ^= 1,
         |it, _| it[5] ^= 0x40,
         |it, _| it[0] &= !0x40,

@@ -5,7 +5,7 @@
 //! So whatever the clients saw stays exact. At worst two probes of one flow swap their journeys, and then they were under
 //! way together.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use neap_scenario::{Nanos, SECOND};
 
@@ -39,7 +39,7 @@ struct Flow {
 
 #[derive(Default)]
 pub struct Namer {
-    flows: HashMap<u32, Flow>,
+    flows: BTreeMap<u32, Flow>,
     /// The records that are ready for the recorder.
     pub named: Vec<Record>,
 }
