@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use neap_cli::map::fit::{Demand, Drain, Fit, fit};
-use neap_cli::map::{self, Findings, FleetMap, Flows, Node, NodeState, Tunnel};
+use neap_cli::map::{self, Advice, Findings, FleetMap, Flows, Node, NodeState, Tunnel};
 use neap_core::wire::{NodeFacts, TunnelFacts, TunnelState};
 use neap_core::{LinkId, NodeId, Record, Router, Time};
 use neap_scenario::file::{FlowKind, MAX_FLOWS};
 use nix::time::{ClockId, clock_gettime};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 /// Each node is a name and a site. Ids count from 1.
 fn fleet(nodes: &[(&str, &str)], tunnels: impl IntoIterator<Item = (u16, u16, Tunnel)>) -> FleetMap {
@@ -72,7 +74,7 @@ fn hostile_names_stay_text_and_make_a_valid_scenario() {
     let nodes = [(markup, markup), (markup, markup), (&escapes, &escapes), ("", "")];
     let full = || Tunnel { full: true, ..carrying(9.0, 0.0, true) };
     let fleet = fleet(&nodes, [(1, 2, full()), (2, 3, full()), (3, 4, full()), (4, 4, full())]);
-    let (page, tables) = (map::page(&fleet), map::tables(&fleet));
+    let (page, tables) = (map::page(&fleet, None), map::tables(&fleet));
     assert!(page.contains("&lt;/title&gt;&lt;/style&gt;&lt;script&gt;&quot;") && !page.contains("<script"));
     assert!(
         [&page, &tables].iter().all(|it| !it.contains(['\x1b', '\u{202e}']) && it.contains(r"\u{1b}[2J\n"))
@@ -86,7 +88,7 @@ fn tunnels_to_a_dead_node_do_not_hide_other_trouble_on_the_page() {
     let down = || Tunnel { down: true, ..Tunnel::default() };
     let mut fleet = fleet(&FOUR, [(1, 4, down()), (2, 4, down()), (3, 1, down())]);
     fleet.nodes[3].state = NodeState::Unreachable;
-    let page = map::page(&fleet);
+    let page = map::page(&fleet, None);
     let count = |text| page.matches(text).count();
     assert_eq!(
         [r#"<rect class="gone""#, r#"<rect class="down""#, r#"<path class="down"#].map(count),
@@ -198,7 +200,7 @@ fn flows_keep_their_total_and_only_heavy_elastic_ones_are_bulk() {
 fn the_page_tells_a_drained_node_from_a_sound_one_even_if_it_has_trouble() {
     let mut fleet = fleet(&FOUR, [(4, 1, Tunnel { full: true, ..carrying(9.0, 9.0, true) })]);
     [2, 3].into_iter().for_each(|node| fleet.nodes[node].drained = true);
-    let page = map::page(&fleet);
+    let page = map::page(&fleet, None);
     let marks = page.split("<rect class=\"").skip(1).filter(|it| !it.starts_with("box"));
     let marks =
         marks.map(|it| (it.split('"').next().unwrap(), it.split('>').next().unwrap().contains("rx=")));
@@ -221,7 +223,7 @@ fn large_answers_take_time_in_proportion() {
     assert_eq!(answered.tunnels.len(), count);
 
     let down = (1, 2, Tunnel { down: true, ..Tunnel::default() });
-    let page = map::page(&fleet(&vec![("node", "site"); 60_000], vec![down; count]));
+    let page = map::page(&fleet(&vec![("node", "site"); 60_000], vec![down; count]), None);
     assert_eq!(page.matches(r#"<rect class="down""#).count(), 1);
     assert!(processor_time() - began < Duration::from_secs(5), "{:?}", processor_time() - began);
 }
@@ -296,4 +298,63 @@ fn an_idle_tunnel_is_to_be_measured_and_a_last_resort_is_no_way() {
     assert_eq!(short(round_node_2(10, ways(), |_| {})), [(2, 100.0)]);
     let fit = round_node_2(10, ways(), |fleet| fleet.nodes[2].drained = true);
     assert_eq!(Vec::from_iter(fit.stranded), [([1, 4], 10.0)]);
+}
+
+/// Both directions of each tunnel, which has this delay and carries nothing.
+fn both_ways(tunnels: &[(u16, u16, f64)]) -> Vec<(u16, u16, Tunnel)> {
+    let quiet = |ms| Tunnel { delay_ms: Some(ms), ..carrying(0.0, 100.0, true) };
+    tunnels.iter().flat_map(|&(a, b, ms)| [(a, b, quiet(ms)), (b, a, quiet(ms))]).collect()
+}
+
+#[test]
+fn a_tunnel_is_idle_only_if_it_is_quiet_both_ways_and_has_a_shorter_way_round() {
+    let idle = |edit: fn(&mut FleetMap)| {
+        let mut fleet = fleet(&FOUR[..3], both_ways(&[(1, 3, 30.0), (1, 2, 5.0), (2, 3, 5.0)]));
+        edit(&mut fleet);
+        Vec::from_iter(Advice::of_map(&fleet).idle.iter().map(|it| (it.from_id, it.to_id, it.way_round_ms)))
+    };
+    assert_eq!(idle(|_| {}), [(1, 3, 10.0)]);
+    let needs: [fn(&mut FleetMap); 4] = [
+        |fleet| fleet.tunnels[1].load_mbit = Some(0.1),
+        |fleet| fleet.tunnels[1].load_mbit = None,
+        |fleet| fleet.nodes[1].never_transit = true,
+        |fleet| fleet.nodes[1].drained = true,
+    ];
+    needs.into_iter().for_each(|edit| assert_eq!(idle(edit), []));
+}
+
+#[test]
+fn the_single_points_are_the_relays_and_tunnels_whose_loss_parts_a_random_fleet() {
+    for seed in 0..300 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        // The relays form a tree with some more tunnels, and the last three nodes are leaves.
+        let names = Vec::from_iter((0..11).map(|it| it.to_string()));
+        let mut pairs = BTreeSet::from_iter((2..=11).map(|to: u16| (rng.random_range(1..to.min(9)), to)));
+        pairs.extend((0..seed % 12).map(|_| (rng.random_range(1..5), rng.random_range(5..=11))));
+        let tunnels = Vec::from_iter(pairs.iter().map(|&(a, b)| (a, b, 5.0)));
+        let mut fleet = fleet(&Vec::from_iter(names.iter().map(|it| (&**it, &**it))), both_ways(&tunnels));
+        fleet.nodes[8..].iter_mut().for_each(|it| it.never_transit = true);
+        let parts = |lost: &Vec<u16>| {
+            let mut rest = fleet.clone();
+            rest.tunnels.retain(|it| !lost.iter().all(|&id| id == it.from_id || Some(id) == it.to_id));
+            let start = if lost[..] == [1] { 2 } else { 1 };
+            rest.reach(start, &(1..9).collect()).len() < 9 + lost.len()
+        };
+        let all = (1..=11).map(|it| vec![it]).chain(pairs.iter().map(|&(a, b)| vec![a, b]));
+        let found = Advice::of_map(&fleet).single_points.into_iter().map(|it| it.ids);
+        assert_eq!(BTreeSet::from_iter(found), all.filter(parts).collect(), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_page_draws_the_advice_and_keeps_its_names_as_text() {
+    let nodes = [("<a>", "x"), ("b", "y"), ("c", "z"), ("d", "zz")];
+    let fleet = fleet(&nodes, both_ways(&[(1, 3, 30.0), (1, 2, 5.0), (2, 3, 5.0), (3, 4, 5.0)]));
+    let mut advice = Advice::of_map(&fleet);
+    advice.worth_opening.push(map::Pair { to_id: 4, to: "d".into(), ..advice.idle[0].clone() });
+    let page = map::page(&fleet, Some(&advice));
+    for mark in ["\"missing at0 at3", "\"idle at0 at2", "\"sole at2 at3", "fine ringed\""] {
+        assert_eq!(page.matches(mark).count(), 1, "{mark}");
+    }
+    assert!(!page.contains("<a>") && !map::page(&fleet, None).contains("worth opening"));
 }

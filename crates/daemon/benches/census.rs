@@ -88,6 +88,6 @@ fn main() {
     report(leaf, true);
     let findings = report(0, true);
     if let Some(page) = arguments.next() {
-        fs::write(page, map::page(&findings.map())).unwrap();
+        fs::write(page, map::page(&findings.map(), None)).unwrap();
     }
 }

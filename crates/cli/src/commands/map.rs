@@ -7,7 +7,7 @@ use anyhow::Context;
 use neap_api::control::Request;
 
 use crate::io::{Query, print, warn};
-use crate::map::{self, Exported, FleetMap, Trouble, questions};
+use crate::map::{self, Advice, Exported, FleetMap, Trouble, questions};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,6 +26,9 @@ pub struct Args {
     /// Ask no other node, so their tunnels show only a delay
     #[arg(long)]
     local: bool,
+    /// List the tunnels worth opening, the idle ones, and the single points of failure
+    #[arg(long, conflicts_with_all = ["place", "full", "lossy", "down", "local", "scenario"])]
+    advise: bool,
     /// Draw the whole fleet as one HTML page
     #[arg(long, value_name = "FILE", conflicts_with_all = ["place", "full", "lossy", "down", "json"])]
     page: Option<PathBuf>,
@@ -45,8 +48,14 @@ pub fn map(args: &Args) -> anyhow::Result<()> {
         true => args.query.socket.ask(&Request::Map { local: true, flows: false })?,
         false => questions::census(&args.query.socket.socket, args.scenario.is_some())?,
     };
+    let advice = args.advise.then(|| Advice::ask(&args.query.socket.socket, &fleet));
     if let Some(file) = &args.page {
-        write(file, &map::page(&fleet))?;
+        write(file, &map::page(&fleet, advice.as_ref()))?;
+    }
+    match advice {
+        Some(advice) if args.query.json => return print(&serde_json::to_string(&advice)?),
+        Some(advice) => return print(&(advice.tables() + &advice.summary())),
+        None => {}
     }
     if let Some(file) = &args.scenario {
         let Exported { scenario, notes } = map::export(&fleet);

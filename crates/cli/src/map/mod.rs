@@ -1,5 +1,6 @@
 //! What the commands make of the map of the fleet: tables, a page, a scenario, and the checks of a drain.
 
+mod advice;
 mod displaced;
 mod export;
 pub mod fit;
@@ -10,6 +11,7 @@ pub mod questions;
 mod refusals;
 mod rehearsals;
 pub mod shared;
+mod single_points;
 mod structure;
 pub mod survey;
 mod table;
@@ -19,6 +21,7 @@ pub mod watch;
 pub use neap_api::findings::Findings;
 pub use neap_api::map::{FleetMap, Flows, Node, NodeState, Trouble, Tunnel};
 
+pub use self::advice::{Advice, Pair};
 pub use self::export::{Exported, Guess, export, scenario_names};
 pub use self::page::page;
 pub use self::table::tables;

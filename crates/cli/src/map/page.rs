@@ -9,6 +9,7 @@ use maud::{Markup, PreEscaped, html};
 use neap_api::map::{FleetMap, Node, NodeState, Trouble, Tunnel};
 use neap_api::text::Plain;
 
+use super::advice::{Advice, IDLE_HEADINGS, MISSING_HEADINGS, POINT_HEADINGS, TITLES};
 use super::layout;
 use super::table::{NODE_HEADINGS, TUNNEL_HEADINGS, node_row, tunnel_row};
 
@@ -29,6 +30,8 @@ struct Site<'a> {
     troubled: Vec<&'a Tunnel>,
     /// The worst of those, by the id of its sender.
     worst: BTreeMap<u16, Option<Trouble>>,
+    /// The fleet's nodes that are single points of failure, if advice was asked for.
+    sole: &'a BTreeSet<u16>,
 }
 
 /// All the directions between two sites.
@@ -106,9 +109,10 @@ impl Site<'_> {
                             [left + place % columns * pitch, 22.0 + (place / columns).floor() * pitch, 0.85 * pitch]
                                 .map(|it| format!("{it:.1}"));
                         // A round mark tells a drained node even where its trouble gives the colour.
-                        rect class=(self.node_class(node)) x=(x) y=(y) width=(size) height=(size)
+                        @let is_sole = self.sole.contains(&node.id);
+                        rect class={ (self.node_class(node)) @if is_sole { " ringed" } } x=(x) y=(y) width=(size) height=(size)
                             rx=[node.drained.then_some(&size)] {
-                            title { (Plain(&node.name)) @if node.drained { ", drained" } }
+                            title { (Plain(&node.name)) @if node.drained { ", drained" } @if is_sole { ", a single point of failure" } }
                         }
                     }
                 }
@@ -117,7 +121,35 @@ impl Site<'_> {
     }
 }
 
-fn picture(sites: &[Site<'_>], ways: &BTreeMap<(usize, usize), Way>) -> Markup {
+/// A line of the advice between two sites: its class, the sites and its title.
+type Line = (&'static str, (usize, usize), String);
+
+fn advised_lines(advice: &Advice, site_of: &BTreeMap<u16, usize>) -> Vec<Line> {
+    let pairs = [("missing", &advice.worth_opening), ("idle", &advice.idle)].into_iter().zip(TITLES);
+    let pairs = pairs.flat_map(|((class, all), title)| {
+        all.iter().map(move |it| (class, [it.from_id, it.to_id], format!("{title}: {} - {}", it.from, it.to)))
+    });
+    let sole = advice.single_points.iter().filter_map(|it| {
+        Some(("sole", it.ids[..].try_into().ok()?, format!("{}: {}", TITLES[2], it.names.join(" - "))))
+    });
+    let line = |(class, ends, title): (_, [u16; 2], _)| {
+        let (&a, &b) = site_of.get(&ends[0]).zip(site_of.get(&ends[1])).filter(|(a, b)| a != b)?;
+        Some((class, (a.min(b), a.max(b)), title))
+    };
+    pairs.chain(sole).filter_map(line).collect()
+}
+
+fn advised_tables(advice: &Advice) -> Markup {
+    html! {
+        h2 { "Advice" }
+        p { (advice.summary()) }
+        (table("advice", MISSING_HEADINGS, advice.missing_rows().map(|it| ("missing", it))))
+        (table("advice", IDLE_HEADINGS, advice.idle_rows().map(|it| ("idle", it))))
+        (table("advice", POINT_HEADINGS, advice.point_rows().map(|it| ("sole", it))))
+    }
+}
+
+fn picture(sites: &[Site<'_>], ways: &BTreeMap<(usize, usize), Way>, lines: &[Line]) -> Markup {
     let mut neighbours = vec![Vec::new(); sites.len()];
     for (&(a, b), delay_ms) in ways.iter().filter_map(|(ends, way)| Some((ends, way.delay_ms?))) {
         neighbours[a].push((b, (delay_ms * 1e3) as u64));
@@ -155,6 +187,9 @@ fn picture(sites: &[Site<'_>], ways: &BTreeMap<(usize, usize), Way>) -> Markup {
                     }
                 }
             }
+            @for (class, (a, b), title) in lines {
+                path class={ (class) " at" (a) " at" (b) } d=(curve(*a, *b)) { title { (Plain(title)) } }
+            }
             @for (index, site) in sites.iter().enumerate() { (site.draw(index, centres[index])) }
         }
     }
@@ -182,10 +217,12 @@ fn tunnel_table(tunnels: &[&Tunnel]) -> Markup {
 
 /// # Panics
 /// If the map has no node, or has been filtered.
-pub fn page(map: &FleetMap) -> String {
+pub fn page(map: &FleetMap, advice: Option<&Advice>) -> String {
     let by_site = map.nodes.chunk_by(|a, b| a.site == b.site);
+    let points = advice.iter().flat_map(|it| &it.single_points);
+    let sole = &BTreeSet::from_iter(points.filter(|it| it.ids.len() == 1).map(|it| it.ids[0]));
     let mut sites: Vec<_> = by_site
-        .map(|nodes| Site { nodes, tunnels: Vec::new(), troubled: Vec::new(), worst: BTreeMap::new() })
+        .map(|nodes| Site { nodes, tunnels: Vec::new(), troubled: Vec::new(), worst: BTreeMap::new(), sole })
         .collect();
     let places =
         sites.iter().enumerate().flat_map(|(index, site)| site.nodes.iter().map(move |it| (it.id, index)));
@@ -226,10 +263,13 @@ pub fn page(map: &FleetMap) -> String {
         ("gone", "the node is unreachable"),
         ("unknown", "no answer"),
     ];
+    let advised = [("missing", "worth opening"), ("idle", "idle"), ("sole", "a single point of failure")];
+    let key = key.into_iter().chain(advised.into_iter().filter(|_| advice.is_some()));
+    let lines = advice.map(|it| advised_lines(it, &site_of)).unwrap_or_default();
     let body = html! {
         h1 { (title) }
         p { (map.summary()) }
-        figure { (picture(&sites, &ways)) }
+        figure { (picture(&sites, &ways, &lines)) }
         p.key {
             @for (class, meaning) in key { span { i class=(class) {} (meaning) } }
             br; "A box is a site, and each mark in it a node. Point at a site to see its tunnels, and click for its tables."
@@ -240,6 +280,7 @@ pub fn page(map: &FleetMap) -> String {
             (tunnel_table(&troubled[..troubled.len().min(MOST_LISTED)]))
             @if unlisted > 0 { p { (unlisted) " more are listed under their sites." } }
         }
+        @if let Some(advice) = advice { (advised_tables(advice)) }
         h2 { "Sites" }
         @for (index, site) in sites.iter().enumerate() {
             details {

@@ -156,3 +156,20 @@ fn a_fleet_without_discover_measures_only_when_asked_and_opens_nothing() {
     );
     assert_eq!(fleet.network.peers(2).len(), 1);
 }
+
+#[test]
+fn the_advice_is_what_discover_would_open_and_it_opens_nothing() {
+    let mut fleet = Fleet::star(4, "");
+    fleet.start_up(4);
+    fleet.network.run_for(Span::secs(10));
+    let job = fleet.network.spawn(2, |daemon| {
+        neap_cli::map::Advice::ask(daemon, &neap_cli::map::questions::census(daemon, false).unwrap())
+    });
+    let advice = fleet.network.finish(job);
+    let pairs = advice.worth_opening.iter().map(|it| (it.from_id.min(it.to_id), it.from_id.max(it.to_id)));
+    assert_eq!(std::collections::BTreeSet::from_iter(pairs), [(2, 3), (2, 4), (3, 4)].into(), "{advice:?}");
+    assert!(advice.worth_opening.iter().all(|it| (it.way_round_ms - it.delay_ms - 10.0).abs() < 1.0));
+    assert!(advice.summary().ends_with("Idle tunnels: 0. Single points of failure: 4."), "{advice:?}");
+    fleet.network.run_for(Span::secs(90));
+    assert_eq!(fleet.found(2), [""; 0]);
+}
