@@ -41,8 +41,33 @@ make_keys() {
     for n in $nodes; do : "${public[n]:=$(umask 77 && wg genkey | tee "$n.key" | wg pubkey)}"; done
 }
 
+# A fleet that seals from end to end needs a policy, and so an inventory.
+sealed_inventory() {
+    echo "policy = {key = 'signing.key', sealed = true}"
+    for n in $nodes; do
+        printf '%s\n' '[[node]]' "name = 'n$n'" "id = $n" "public_key = '${public[n]}'" '[node.config]' "private_key_file = '/run/$n.key'"
+        configure_neap "$n" | sed '/^name =/d; /^id =/d'
+        for peer in ${neighbours[n]}; do
+            ((peer < n)) || printf '%s\n' '[[tunnel]]' "a = 'n$n'" "b = 'n$peer'" "${peer_settings:-}" \
+                "a_endpoint = '$(endpoint "$n" "$peer" 6328)'" "b_endpoint = '$(endpoint "$peer" "$n" 6328)'"
+        done
+    done
+}
+
+start_sealed_neap() {
+    mkdir -p state
+    "$neap" keygen --signing state/signing.key >/dev/null
+    sealed_inventory >state/fleet.toml
+    "$neap" fleet state/fleet.toml --out state/out >/dev/null
+    for n in $nodes; do
+        cp state/out/fleet.policy "state/$n/"
+        daemon "$n" "$neap" run --config "state/out/n$n.toml"
+    done
+}
+
 start_neap() {
     make_keys
+    [[ $name != *+sealed* ]] || { start_sealed_neap && return; }
     for n in $nodes; do
         { echo "private_key_file = '$n.key'" && configure_neap "$n"; } >"neap$n.toml"
         for peer in ${neighbours[n]}; do

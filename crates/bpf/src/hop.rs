@@ -117,11 +117,9 @@ pub struct Checksum {
 
 impl Checksum {
     #[inline]
-    pub fn add(&mut self, words: &[impl Word]) {
-        for half in words.iter().flat_map(|word| [word.get() & 0xffff_ffff, word.get() >> 32]) {
-            self.sum += half;
-            self.sum_of_sums += self.sum;
-        }
+    pub fn add(&mut self, half_word: u32) {
+        self.sum = self.sum.wrapping_add(half_word.into());
+        self.sum_of_sums = self.sum_of_sums.wrapping_add(self.sum);
     }
 
     /// Takes back so many words of zeros, which were the last to be added.
@@ -150,21 +148,9 @@ impl Keys {
         Self(core::array::from_fn(|at| bytes.as_chunks().0[at].get()))
     }
 
-    /// Masks the covered words, and gives the message's tag. The front's counter must never have been used with these keys.
+    /// Masks the covered words, or unmasks them. No two messages may be masked with one counter.
     #[inline]
-    pub fn conceal(&self, front: Front, covered: &mut [impl Word], rest: Checksum) -> u64 {
-        self.mask(front, covered);
-        self.tag(front, covered, rest)
-    }
-
-    /// Unmasks the covered words, if the message is authentic. It may still be a replay.
-    #[inline]
-    pub fn reveal(&self, front: Front, covered: &mut [impl Word], rest: Checksum) -> Option<()> {
-        (self.tag(front, covered, rest) == front.tag).then(|| self.mask(front, covered))
-    }
-
-    #[inline]
-    fn mask<W: Word>(&self, front: Front, covered: &mut [W]) {
+    pub fn mask<W: Word>(&self, front: Front, covered: &mut [W]) {
         let [key @ .., _, _] = self.0;
         for (block, words) in covered.chunks_mut(2).enumerate() {
             let mut output = SipHash::wide(key).end((block as u64) << 40 | front.nonce(), 6);
@@ -176,8 +162,9 @@ impl Keys {
         }
     }
 
+    /// That of a message whose covered words are masked.
     #[inline]
-    fn tag(&self, front: Front, covered: &[impl Word], rest: Checksum) -> u64 {
+    pub fn tag(&self, front: Front, covered: &[impl Word], rest: Checksum) -> u64 {
         let [_, _, key @ ..] = self.0;
         let mut hash = SipHash::narrow(key);
         covered.iter().for_each(|word| hash.add(word.get()));

@@ -34,6 +34,8 @@ pub struct State {
     pub next_hops: [AtomicU16; 1 << 16],
     /// By a hash of the flow and its link.
     pub(crate) flows: [Diversion; 4096],
+    /// By a hash of the destination and the link.
+    pub(crate) ways: [WayDiversions; 2048],
     /// By a hash of the sender.
     pub(crate) tallies: [Tally; 4096],
     /// The fingerprints of the datagrams that were relayed last.
@@ -96,8 +98,9 @@ pub struct Link {
     pub caught_up: AtomicU64,
     /// When a datagram last went there.
     pub(crate) passed_up: AtomicU64,
-    /// For datagrams whose flows cannot be told.
-    pub(crate) all_flows: Diversion,
+    /// For all of its datagrams that may be in transit, and for those whose destinations cannot be told.
+    pub(crate) diverted: Diversion,
+    pub(crate) unknown: Diversion,
     /// What was relayed from the link, and onto it.
     pub relayed_in: Counter,
     pub detoured: AtomicU64,
@@ -173,6 +176,11 @@ impl Link {
         if is_known { stamp.relayed.get() } else { self.relayed_in.get() }
     }
 
+    /// Whether packets are kept behind some that have gone to the daemon.
+    pub fn has_diverted(&self) -> bool {
+        self.diverted.lasts_until(self.caught_up.load(Relaxed)) != 0
+    }
+
     /// Makes it ready for another tunnel.
     pub fn clear(&self) {
         self.local.set([0; _]);
@@ -191,20 +199,29 @@ pub(crate) struct Diversion {
 }
 
 impl Diversion {
-    /// Notes a packet that goes to the daemon for a reason of its own.
-    pub fn begin(&self, now: u64) {
-        self.last.store(now, Relaxed);
-        self.until.store(now + FOLLOW_FOR_US, Relaxed);
+    /// Until when packets may have to follow one that goes to the daemon for a reason of its own.
+    pub const fn longest(now: u64) -> u64 {
+        now + FOLLOW_FOR_US
     }
 
-    /// Says whether a packet must follow an earlier one to the daemon, and notes it if so.
-    pub fn takes(&self, now: u64, caught_up: u64) -> bool {
-        let follows = now < self.until.load(Relaxed) && self.last.load(Relaxed) >= caught_up;
-        if follows {
-            self.last.store(now, Relaxed);
-        }
-        follows
+    /// Notes a packet that goes to the daemon, and that later ones are to follow `until` then at the latest.
+    pub fn note(&self, now: u64, until: u64) {
+        self.last.store(now, Relaxed);
+        self.until.store(until.max(self.until.load(Relaxed)), Relaxed);
     }
+
+    /// That time, or zero if the daemon has dealt with all that were noted.
+    pub fn lasts_until(&self, caught_up: u64) -> u64 {
+        self.until.load(Relaxed) * u64::from(self.last.load(Relaxed) >= caught_up)
+    }
+}
+
+/// The diversions of the packets that come by one link for one destination. The flows of a run are not told apart.
+#[repr(C)]
+pub(crate) struct WayDiversions {
+    /// Runs must follow all of these packets, and single datagrams only those that were in runs.
+    pub all: Diversion,
+    pub runs: Diversion,
 }
 
 /// What one sender has relayed since the daemon was last told.

@@ -10,7 +10,7 @@ use std::{io, panic, process, thread};
 use anyhow::Context;
 use neap_api::control::DEFAULT_SOCKET;
 use neap_api::text::Plain;
-use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT, Xdp};
+use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT, PeerConfig, PeerKind, Xdp};
 use neap_history::Archive;
 use neap_io::socket::{self, Device, Sockets, Supervisor};
 use neap_plane::{Plane, Snapshot, Unsent};
@@ -157,8 +157,10 @@ fn reason_against_kernel_relay(config: &Config) -> Option<&'static str> {
 /// For how many links the kernel's relay gets room as built-in tunnels. It relays only sealed packets on those, and only a node
 /// that takes a policy can come to have any. The room cannot grow while the daemon runs, so there is some to spare.
 fn built_in_links(config: &Config) -> usize {
-    let may_seal = config.encryption.key.is_some() && !config.policy_keys.is_empty();
-    if may_seal && config.transit { 2 * config.peers.len() + 64 } else { 0 }
+    let may_seal = config.encryption.key.is_some() && config.follows_policy();
+    let is_interface = |peer: &PeerConfig| matches!(peer.kind, PeerKind::Interface(_));
+    let has_only_interfaces = !config.peers.is_empty() && config.peers.iter().all(is_interface);
+    if may_seal && config.transit && !has_only_interfaces { 2 * config.peers.len() + 64 } else { 0 }
 }
 
 /// Daemons in several network namespaces share the default path, so only a configured one is a must.

@@ -147,10 +147,11 @@ impl Heard {
     }
 
     /// Tells the kernel that the daemon has caught up with these links. Call it once the batch is finished. `read_until`
-    /// gives the time before which all of an inlet's datagrams have been read, if the batch has moved that on.
-    pub fn report(&mut self, read_until: impl Fn(Inlet) -> Option<Time>) {
+    /// gives the time before which all of an inlet's datagrams have been read, if the batch has moved that on. It is told
+    /// whether the order of packets depends on the answer.
+    pub fn report(&mut self, read_until: impl Fn(Inlet, bool) -> Option<Time>) {
         for (link, inlet, Count { packets, bytes }) in self.0.drain(..) {
-            if let Some(until) = read_until(inlet) {
+            if let Some(until) = read_until(inlet, link.has_diverted()) {
                 link.received_by_daemon.set([packets, bytes]);
                 link.caught_up.store(until.0, Release);
             }

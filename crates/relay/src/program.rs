@@ -78,7 +78,7 @@ impl Program {
         load(0)?;
         let state: &State = &share(state.fd().as_fd(), 1)?[0];
         let built_in = match links_built_in {
-            0 => Err("it started without a policy, so no packet is sealed from end to end".into()),
+            0 => Err("the daemon started without any, or without a policy that could seal packets".into()),
             _ => (1..STAGES.len())
                 .try_for_each(load)
                 .and_then(|()| Ok(share(built_in.fd().as_fd(), links_built_in)?))
@@ -97,7 +97,10 @@ impl Program {
 /// The verifier's log ends with its objection, and then its statistics.
 fn objection(error: &anyhow::Error) -> String {
     let text = format!("{error:#}");
-    text.lines().rfind(|line| !line.is_empty() && !line.starts_with("processed")).unwrap_or_default().into()
+    text.lines()
+        .rfind(|line| !["processed", ": "].iter().any(|it| line.starts_with(it)) && !line.is_empty())
+        .unwrap_or_default()
+        .into()
 }
 
 fn classifier<'a>(loaded: &'a mut Ebpf, name: &str) -> &'a mut SchedClassifier {

@@ -21,7 +21,7 @@ const WITNESS_EVERY_US: u64 = 25_000;
 pub fn take(arrived: &Arrived<'_>, first: u8) -> Option<Action> {
     let Arrived { link, datagram, .. } = arrived;
     if datagram.is_run() {
-        link.all_flows.begin(arrived.now);
+        super::transit::divert_all(arrived);
         return None;
     }
     let caught_up = link.caught_up.load(Relaxed);

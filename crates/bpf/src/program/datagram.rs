@@ -13,8 +13,8 @@ const CHECKSUM_AT: usize = 46;
 /// The most datagrams that the kernel merges into a run.
 pub const MOST_IN_RUN: usize = 64;
 /// A checksum is taken in parts of this many bytes. So many parts hold a jumbo frame.
-const PART: usize = 128;
-const MOST_PARTS: usize = 72;
+const PART: usize = 96;
+const MOST_PARTS: usize = 96;
 
 /// Bytes on the stack, which the verifier lets the program read as words only if they are aligned.
 #[repr(C, align(8))]
@@ -44,7 +44,7 @@ pub struct Datagram {
     pub packet: Packet,
     headers: Aligned<OUTER_HEADERS>,
     /// The length of those that it has, and the port that it is for.
-    pub outer: usize,
+    pub outer: u8,
     pub port: u16,
     /// It has the IP version and the ports of an `interface` tunnel.
     pub is_plain: bool,
@@ -74,12 +74,13 @@ impl Datagram {
     pub fn read(&mut self) -> Option<()> {
         let Self { packet, headers, .. } = self;
         let is_v4 = packet.is_ipv4()?;
-        packet.load_network(&mut headers.0)?;
         let (is_udp, outer, with_udp, udp) = if is_v4 {
+            packet.load_network(headers.0.first_chunk_mut::<OUTER_HEADERS_V4>()?)?;
             let is_udp = headers.0[0] == 0x45 && headers.0[9] == UDP && headers.number(6) & 0x3fff == 0;
             let with_udp = headers.number(2).wrapping_sub(OUTER_HEADERS_V4 - UDP_HEADER);
             (is_udp, OUTER_HEADERS_V4, with_udp, headers.word(2) >> 32 | headers.word(3) << 32)
         } else {
+            packet.load_network(&mut headers.0)?;
             (headers.0[0] >> 4 == 6 && headers.0[6] == UDP, OUTER_HEADERS, headers.number(4), headers.word(5))
         };
         let [from, to, said] = [0, 16, 32].map(|shift| u16::from_be((udp >> shift) as u16));
@@ -94,8 +95,9 @@ impl Datagram {
             return None;
         }
         (self.port, self.is_plain) = (to, !is_v4 && [from, to] == [PORT; 2]);
-        [self.outer, self.start, self.length, self.stride] =
-            [outer, self.start, self.length, self.stride].map(|number| packet.hide(number));
+        self.outer = packet.hide(outer) as u8;
+        [self.start, self.length, self.stride] =
+            [self.start, self.length, self.stride].map(|number| packet.hide(number));
         Some(())
     }
 
@@ -111,11 +113,15 @@ impl Datagram {
     }
 
     pub fn tos(&self) -> u8 {
-        if self.outer == OUTER_HEADERS { (self.headers.number(0) >> 4) as u8 } else { self.headers.0[1] }
+        if self.outer == OUTER_HEADERS as u8 {
+            (self.headers.number(0) >> 4) as u8
+        } else {
+            self.headers.0[1]
+        }
     }
 
     pub fn hop_limit(&self) -> u8 {
-        if self.outer == OUTER_HEADERS { self.headers.0[7] } else { self.headers.0[8] }
+        if self.outer == OUTER_HEADERS as u8 { self.headers.0[7] } else { self.headers.0[8] }
     }
 
     /// How many datagrams there are.

@@ -28,15 +28,17 @@ fn halves(word: u64) -> u64 {
 }
 
 impl Frame {
-    pub fn by_way(way: &Way) -> Self {
+    #[inline(never)]
+    pub fn take_way(&mut self, way: &Way) {
         let words = way.headers.each_ref().map(|word| word.load(Relaxed));
-        Self { words, device: way.device.load(Relaxed), is_for_interface: false }
+        *self = Self { words, device: way.device.load(Relaxed), is_for_interface: false }
     }
 
-    pub fn by_interface(link: &Link, device: u32) -> Self {
+    #[inline(never)]
+    pub fn take_interface(&mut self, link: &Link, device: u32) {
         let ([a, b], [c, d]) = (link.local.get(), link.remote.get());
         let (ip, ports) = (0x60 | u64::from(UDP) << 48, field(PORT) << 16 | field(PORT));
-        Self { words: [0, field(IPV6) << 48, ip, a, b, c, d, ports], device, is_for_interface: true }
+        *self = Self { words: [0, field(IPV6) << 48, ip, a, b, c, d, ports], device, is_for_interface: true }
     }
 
     fn is_v4(&self) -> bool {
@@ -52,10 +54,10 @@ impl Frame {
     #[inline(never)]
     pub fn make_room(&self, datagram: &Datagram, length: usize) -> Option<()> {
         let packet = datagram.packet;
-        if datagram.start == datagram.outer {
+        if datagram.start == datagram.outer.into() {
             packet.grow_head(ETHERNET)?;
         }
-        if self.start() != ETHERNET + datagram.outer {
+        if self.start() != ETHERNET + usize::from(datagram.outer) {
             packet.change_version(if self.is_v4() { IPV4 } else { IPV6 })?;
         }
         if length == datagram.length { Some(()) } else { packet.resize(self.start() + length) }

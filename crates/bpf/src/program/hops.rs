@@ -9,7 +9,6 @@ use core::sync::atomic::Ordering::Relaxed;
 use neap_header::SEAL_MARK;
 
 use super::datagram::Datagram;
-use super::frame::Frame;
 use super::kernel::{self, Action, Packet, Stage};
 use super::transit::{self, DATA_PIECE, Plan};
 use super::workspace::{MOST_COVERED, Workspace};
@@ -39,7 +38,7 @@ pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Opt
     if is_last || !hop::is_hop_index(index) || loan.index() != index {
         return None;
     }
-    let arrived @ &Arrived { link, from, now, .. } = &Arrived::new(state, index >> 20, &datagram)?;
+    let arrived @ &Arrived { from, now, .. } = &Arrived::new(state, index >> 20, &datagram)?;
     (work.passage.opening, work.passage.bytes, work.passage.longest) = ((slot, loan), 0, 0);
     if from.device != End::BUILT_IN {
         return None;
@@ -48,14 +47,14 @@ pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Opt
         || open(&datagram, built_in, work, 0).is_none()
         || work.heads[0].first_byte() == DATA_PIECE
     {
-        link.all_flows.begin(now);
+        transit::divert_all(arrived);
         return None;
     }
     let front = work.heads[0].front;
     let most = (front.rest_offset() - FRONT).min(usize::from(front.length).saturating_sub(1));
     plan(arrived, work, most)?;
     if datagram.is_run() {
-        (work.passage.link, work.passage.from, work.passage.now) = (arrived.number, from.pack(), now);
+        (work.passage.link, work.passage.from, work.passage.now) = (index >> 20, from.pack(), now);
         work.passage.done = 1;
         work.begin_comparing();
         return packet.go_to(Stage::CheckRun);
@@ -70,20 +69,20 @@ pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Opt
 pub fn to_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {
     let mut datagram = Datagram::new(packet);
     datagram.read()?;
-    let arrived @ &Arrived { link, now, .. } =
-        &Arrived::new(state, kernel::link_of(packet.device())?, &datagram)?;
+    let arrived @ &Arrived { link, .. } = &Arrived::new(state, kernel::link_of(packet.device())?, &datagram)?;
     let length = datagram.length;
     work.heads[0].read_datagram(&datagram)?;
     plan(arrived, work, (8 * MOST_COVERED).min(length.saturating_sub(1) / 8 * 8).saturating_sub(SEAL_MARK))?;
-    let covered = (work.plan.header_length + SEAL_MARK).next_multiple_of(8);
+    let covered = (usize::from(work.plan.header_length) + SEAL_MARK).next_multiple_of(8);
     (work.heads[0].front.covered, work.passage.bytes, work.passage.longest) =
         ((covered / 8) as u8, length, length);
     if work.read_rest(&datagram, 0, datagram.start + covered, length - covered).is_none() {
-        link.all_flows.begin(now);
+        transit::divert_all(arrived);
         return None;
     }
+    work.sum_rest(&datagram, 0);
     datagram.verify()?;
-    if transit::note_new(state, &datagram, &work.plan).is_none() {
+    if transit::note_new::<true>(state, &datagram, &work.plan).is_none() {
         link.repeats.fetch_add(1, Relaxed);
         return Some(Action::Drop);
     }
@@ -111,6 +110,7 @@ fn open(datagram: &Datagram, built_in: &BuiltIn, work: &mut Workspace, number: u
     work.head(number).read_message(datagram, number)?;
     let (front, (at, length)) = (work.head(number).front, datagram.place(number));
     work.read_rest(datagram, number, at + front.rest_offset(), length - front.rest_offset())?;
+    work.sum_rest(datagram, number);
     let (slot, loan) = (opening(built_in, work), work.passage.opening.1);
     work.head(number).reveal(&slot.key, loan)?;
     work.passage.bytes += usize::from(front.length);
@@ -160,31 +160,30 @@ fn conceal(onto: &BuiltIn, work: &mut Workspace, number: usize) -> Option<()> {
 fn send_one(arrived: &Arrived<'_>, work: &mut Workspace) -> Option<Action> {
     let (datagram, link) = (arrived.datagram, work.plan.sender.link.into());
     work.heads[0].step(&work.plan, arrived.from.neighbour);
-    let (has_front, front) = (work.plan.device == End::BUILT_IN, work.heads[0].front);
-    let (mut frame, length, rest_offset) = if has_front {
+    let has_front = work.plan.device == End::BUILT_IN;
+    if has_front {
         let onto = kernel::built_in(link)?;
         conceal(onto, work, 0)?;
-        (Frame::by_way(&onto.way), hop::message_length(front.length.into()), front.rest_offset())
+        work.frame.take_way(&onto.way);
     } else {
-        let frame = Frame::by_interface(arrived.state.link(link)?, work.plan.device);
-        (frame, front.length.into(), front.rest_offset() - FRONT)
-    };
-    frame.make_room(datagram, length)?;
-    work.heads[0].write(datagram, frame.start(), has_front)?;
-    if length != datagram.length && length > rest_offset {
-        work.write_rest(datagram, frame.start() + rest_offset, length - rest_offset)?;
+        work.frame.take_interface(arrived.state.link(link)?, work.plan.device);
     }
-    send(arrived, work, &mut frame, length, work.heads[0].sum(has_front))
+    let front = work.heads[0].front;
+    let (length, rest_offset) = match has_front {
+        true => (hop::message_length(front.length.into()), front.rest_offset()),
+        false => (front.length.into(), front.rest_offset() - FRONT),
+    };
+    work.frame.make_room(datagram, length)?;
+    work.heads[0].write(datagram, work.frame.start(), has_front)?;
+    if length != datagram.length && length > rest_offset {
+        work.write_rest(datagram, work.frame.start() + rest_offset, length - rest_offset)?;
+    }
+    let sum = work.heads[0].sum(has_front);
+    send(arrived, work, length, sum)
 }
 
-fn send(
-    arrived: &Arrived<'_>,
-    work: &Workspace,
-    frame: &mut Frame,
-    length: usize,
-    sum: u64,
-) -> Option<Action> {
-    let Workspace { plan, passage, .. } = work;
+fn send(arrived: &Arrived<'_>, work: &mut Workspace, length: usize, sum: u64) -> Option<Action> {
+    let Workspace { plan, passage, frame, .. } = work;
     let onto = arrived.state.link(plan.sender.link.into())?;
     let hop_limit = match plan.device {
         End::BUILT_IN if plan.is_last => 0,
@@ -201,13 +200,13 @@ fn send(
 fn resume<'a>(state: &'a State, datagram: &'a mut Datagram, work: &Workspace) -> Option<Arrived<'a>> {
     datagram.read()?;
     let (number, from, now) = (work.passage.link, End::unpack(work.passage.from), work.passage.now);
-    Some(Arrived { state, link: state.link(number)?, number, from, datagram, now })
+    Some(Arrived { state, link: state.link(number)?, from, datagram, now })
 }
 
 pub fn check_run(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {
     let mut datagram = Datagram::new(packet);
-    let Arrived { link, number, datagram, now, .. } = resume(state, &mut datagram, work)?;
-    let (built_in, onto) = (kernel::built_in(number)?, state.link(work.plan.sender.link.into())?);
+    let arrived @ &Arrived { datagram, .. } = &resume(state, &mut datagram, work)?;
+    let (built_in, onto) = (kernel::built_in(work.passage.link)?, state.link(work.plan.sender.link.into())?);
     let is_new = |work: &mut Workspace, number| {
         let counter = work.head(number).front.counter;
         opening(built_in, work).window.is_new(work.passage.opening.1, counter).then_some(())
@@ -229,21 +228,22 @@ pub fn check_run(state: &State, packet: Packet, work: &mut Workspace) -> Option<
         packet.go_to(Stage::CheckRun)
     };
     check();
-    link.all_flows.begin(now);
+    transit::divert_all(arrived);
     None
 }
 
 pub fn send_run(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {
     let mut datagram = Datagram::new(packet);
-    let arrived @ &Arrived { number, from, datagram, .. } = &resume(state, &mut datagram, work)?;
-    let (built_in, onto) = (kernel::built_in(number)?, kernel::built_in(work.plan.sender.link.into())?);
+    let arrived @ &Arrived { from, datagram, .. } = &resume(state, &mut datagram, work)?;
+    let (built_in, onto) =
+        (kernel::built_in(work.passage.link)?, kernel::built_in(work.plan.sender.link.into())?);
     let mut rewrite = || {
         for _ in 0..STEPS {
             let next = work.passage.done;
             if next >= datagram.count() {
-                let mut frame = Frame::by_way(&onto.way);
-                frame.make_room(datagram, datagram.length)?;
-                return send(arrived, work, &mut frame, datagram.length, 0);
+                work.frame.take_way(&onto.way);
+                work.frame.make_room(datagram, datagram.length)?;
+                return send(arrived, work, datagram.length, 0);
             }
             let (window, loan) = (&opening(built_in, work).window, work.passage.opening.1);
             let Workspace { plan, heads, .. } = work;

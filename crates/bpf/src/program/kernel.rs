@@ -70,6 +70,12 @@ static mut SENDERS: Map = Map([RING, 0, 0, 512 << 10, 0]);
 #[unsafe(link_section = "license")]
 static LICENSE: [u8; 4] = *b"MIT\0";
 
+/// The same memory, in numbers that the program can add up without taking them apart.
+pub fn halves(words: &[u64]) -> &[u32] {
+    // SAFETY: any bytes are valid in either, and the smaller needs no more alignment.
+    unsafe { core::slice::from_raw_parts(words.as_ptr().cast(), 2 * words.len()) }
+}
+
 /// Calls the helper of this number in `linux/bpf.h`.
 macro_rules! helper {
     ($number:literal($($argument:expr),*)) => {
@@ -258,7 +264,7 @@ impl Packet {
         unsafe { helper!(135(self.0, 0)) >= 0 }
     }
 
-    /// Reads the start of the IP header.
+    /// Reads the start of the IP header. It fails for bytes that lie in another buffer than that, as a run's payload does.
     pub fn load_network<const N: usize>(self, into: &mut [u8; N]) -> Option<()> {
         // SAFETY: `bpf_skb_load_bytes_relative` writes so many bytes.
         succeeded(unsafe { helper!(68(self.0, 0, into.as_mut_ptr(), N, 1)) })

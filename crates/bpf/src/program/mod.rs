@@ -4,7 +4,8 @@
 //! on, unchanged, through the host's firewall to the daemon's socket. In these modules `None` means just that.
 //!
 //! The kernel gives a program 512 bytes of stack. So the work is divided among functions that are never inlined and never
-//! call each other. Together with any one of them, the main function must stay within that.
+//! call each other. Together with any one of them, the main function must stay within that. Linux 6.6 rounds
+//! each of the two up to a multiple of 32 bytes, and the newest kernels do not check, so a test of `neap-relay` does.
 //! What concerns built-in tunnels is in further programs, the [stages](kernel::Stage), which a node may do without.
 
 mod control;
@@ -27,7 +28,6 @@ use crate::{End, Link, State};
 struct Arrived<'a> {
     state: &'a State,
     link: &'a Link,
-    number: u32,
     from: End,
     datagram: &'a Datagram,
     now: u64,
@@ -38,7 +38,7 @@ impl<'a> Arrived<'a> {
     fn new(state: &'a State, number: u32, datagram: &'a Datagram) -> Option<Self> {
         let link = state.link(number)?;
         let now = (kernel::boot_time_ns() / 1000).wrapping_add_signed(state.clock_lead_us.load(Relaxed));
-        Some(Self { state, link, number, from: End::unpack(link.inbound.load(Relaxed)), datagram, now })
+        Some(Self { state, link, from: End::unpack(link.inbound.load(Relaxed)), datagram, now })
     }
 }
 

@@ -11,7 +11,7 @@ use super::datagram::{Aligned, Datagram, difference, narrow};
 use super::kernel::{Action, Stage};
 use super::{Arrived, senders};
 use crate::records::Sender;
-use crate::state::{entry, hash, mix};
+use crate::state::{Diversion, entry, hash, mix};
 use crate::{BUILT_IN_OVERHEAD, End, FINGERPRINTED, HELD, Link, OUTER_HEADERS, State};
 
 /// The longest trail that is checked here, in bytes.
@@ -51,8 +51,8 @@ pub struct Plan {
     /// The fixed part as it came, and as it leaves.
     pub fixed: Fixed,
     pub onward: Fixed,
-    /// That of the whole header, with its options.
-    pub header_length: usize,
+    /// That of the whole header, with its options, if that is under 256.
+    pub header_length: u8,
     trail: Aligned<TRAIL>,
     slot: [u8; WORD],
     /// The kind of the first option, or zero.
@@ -106,10 +106,10 @@ impl Header for Datagram {
 }
 
 pub fn take(arrived: &Arrived<'_>) -> Option<Action> {
-    let &Arrived { state, link, datagram, now, .. } = arrived;
+    let &Arrived { state, link, datagram, .. } = arrived;
     let plan = &mut Plan::new(read_fixed(arrived)?);
     if datagram.is_run() && goes_one_way(datagram, &plan.fixed).is_none() {
-        link.all_flows.begin(now);
+        divert_all(arrived);
         return None;
     }
     // The header must end within the shortest datagram, which is the last.
@@ -127,7 +127,7 @@ pub fn take(arrived: &Arrived<'_>) -> Option<Action> {
         return None;
     }
     datagram.verify()?;
-    let is_new = note_new(state, datagram, plan).is_some();
+    let is_new = note_new::<false>(state, datagram, plan).is_some();
     if !datagram.is_run() && !is_new {
         link.repeats.fetch_add(1, Relaxed);
         return Some(Action::Drop);
@@ -136,7 +136,7 @@ pub fn take(arrived: &Arrived<'_>) -> Option<Action> {
     if datagram.is_run()
         && (!is_new || datagram.packet.make_writable(datagram.start + datagram.length).is_none())
     {
-        link.all_flows.begin(now);
+        divert_all(arrived);
         return None;
     }
     let onto = state.link(plan.sender.link.into())?;
@@ -150,16 +150,23 @@ pub fn take(arrived: &Arrived<'_>) -> Option<Action> {
     Some(Action::Redirect)
 }
 
+/// Has all of the link's packets follow this one to the daemon.
+#[inline(never)]
+pub fn divert_all(&Arrived { link, now, .. }: &Arrived<'_>) {
+    link.unknown.note(now, Diversion::longest(now));
+    link.diverted.note(now, Diversion::longest(now));
+}
+
 /// The fixed part of the first datagram's header, if that is a packet for another node.
 fn read_fixed(arrived: &Arrived<'_>) -> Option<Fixed> {
-    let &Arrived { state, link, datagram, now, .. } = arrived;
+    let &Arrived { state, datagram, .. } = arrived;
     let bytes = datagram.packet.get(datagram.start)?;
     let fixed =
         Fixed::read(bytes).filter(|fixed| fixed.dest() != 0 && fixed.dest() != state.me.load(Relaxed));
     if bytes[0] == DATA_PIECE
         || fixed.is_none() && datagram.is_run() && has_one_destination(datagram).is_none()
     {
-        link.all_flows.begin(now);
+        divert_all(arrived);
     }
     fixed
 }
@@ -167,22 +174,29 @@ fn read_fixed(arrived: &Arrived<'_>) -> Option<Fixed> {
 /// Whether the datagram goes to the daemon, because it `needs_daemon` or because an earlier one of its flow is still there.
 #[inline(never)]
 pub fn must_follow(
-    &Arrived { state, link, number, datagram, now, .. }: &Arrived<'_>,
+    &Arrived { state, link, from, datagram, now, .. }: &Arrived<'_>,
     fixed: &Fixed,
     needs_daemon: bool,
 ) -> bool {
-    let key = u64::from(fixed.flow().hash) << 48 | u64::from(fixed.dest()) << 32 | u64::from(number);
-    let (flow, caught_up) = (entry(&state.flows, mix(mix(key))), link.caught_up.load(Relaxed));
-    if needs_daemon {
-        flow.begin(now);
-    } else if !flow.takes(now, caught_up) {
-        return link.all_flows.takes(now, caught_up);
+    let caught_up = link.caught_up.load(Relaxed);
+    if !needs_daemon && link.diverted.lasts_until(caught_up) <= now {
+        return false;
     }
-    // The rest of a run may be of any flows.
-    if datagram.is_run() {
-        link.all_flows.begin(now);
+    let key = mix(from.pack()) ^ u64::from(fixed.dest());
+    let way = entry(&state.ways, mix(mix(key)));
+    let flow = entry(&state.flows, mix(mix(u64::from(fixed.flow().hash) << 48 ^ key)));
+    let (own, ahead) = if datagram.is_run() { (&way.runs, &way.all) } else { (flow, &way.runs) };
+    // Those that follow hold up only their own flows, so a link is soon back in the kernel however busy it is.
+    let until = match needs_daemon {
+        true => Diversion::longest(now),
+        false => {
+            [own, ahead, &link.unknown].map(|it| it.lasts_until(caught_up)).into_iter().fold(0, u64::max)
+        }
+    };
+    if until > now {
+        _ = [own, &way.all, &link.diverted].map(|it| it.note(now, until));
     }
-    true
+    until > now
 }
 
 /// Fails if the header has more than the `most` bytes.
@@ -200,7 +214,7 @@ pub fn read_rest(
     if trail > TRAIL || end > most {
         return None;
     }
-    (*header_length, *slot) = (end, header.pair(fixed.slot_offset())?);
+    (*header_length, *slot) = (end as u8, header.pair(fixed.slot_offset())?);
     header.trail(listed, trail)
 }
 
@@ -240,7 +254,7 @@ pub fn decide(arrived: &Arrived<'_>, length: usize, plan: &mut Plan) -> Option<(
     let ingress = if fixed.visited() == 1 { from.neighbour } else { first };
     plan.sender = Sender { link: number, ingress, dest, priority: fixed.priority(), is_copy, ecn: shown };
     // Datagrams that came with one hop limit by one link go one way.
-    let way = mix(u64::from(arrived.number) << 8 | u64::from(datagram.hop_limit()));
+    let way = mix(mix(from.pack()) ^ u64::from(datagram.hop_limit()));
     plan.is_last = dest == to.neighbour;
     plan.hop_limit = if plan.is_last { LAST_HOP } else { crate::hop_limit(way) };
     (plan.onward, plan.device) = (onward, to.device);
@@ -278,18 +292,24 @@ fn goes_one_way(datagram: &Datagram, fixed: &Fixed) -> Option<()> {
 }
 
 /// Remembers each datagram, and fails if one was relayed a moment ago. A repeat would make up for a lost one in every count.
+/// If it `IS_SINGLE`, the verifier is spared the loop.
 #[inline(never)]
-pub fn note_new(state: &State, datagram: &Datagram, plan: &Plan) -> Option<()> {
+pub fn note_new<const IS_SINGLE: bool>(state: &State, datagram: &Datagram, plan: &Plan) -> Option<()> {
     if UNIQUE_OPTIONS >> (plan.first_option & 15) & 1 == 0 {
         return Some(());
     }
-    datagram.each(|at, length| {
-        let mut head = Aligned::<FINGERPRINTED>::ZERO;
-        datagram.packet.load(at, &mut head.0, length)?;
-        let last = u64::from_ne_bytes(datagram.packet.get(at + length - 8)?);
-        let fingerprint = mix(hash(mix(length as u64), &head.0) ^ last);
+    let note = |at, length: usize| {
+        // The stack has room for only half of the bytes.
+        let mut head = mix(length as u64);
+        for offset in (0..2).map(|half| half * FINGERPRINTED / 2) {
+            let mut half = Aligned::<{ FINGERPRINTED / 2 }>::ZERO;
+            datagram.packet.load(at + offset, &mut half.0, length.saturating_sub(offset));
+            head = hash(head, &core::hint::black_box(&half).0);
+        }
+        let fingerprint = mix(head ^ u64::from_ne_bytes(datagram.packet.get(at + length - 8)?));
         (entry(&state.relayed, fingerprint).swap(fingerprint, Relaxed) != fingerprint).then_some(())
-    })
+    };
+    if IS_SINGLE { note(datagram.start, datagram.length) } else { datagram.each(note) }
 }
 
 #[inline(never)]

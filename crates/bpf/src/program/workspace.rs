@@ -4,9 +4,11 @@
 use neap_header::Fixed;
 
 use super::datagram::{Aligned, Datagram, MOST_IN_RUN};
+use super::frame::Frame;
+use super::kernel;
 use super::transit::{Header, Plan, TRAIL};
 use crate::built_in::{KeySlot, Loan};
-use crate::hop::{Checksum, FRONT, Front};
+use crate::hop::{Checksum, FRONT, Front, message_length};
 
 /// The most covered words that the program handles.
 pub const MOST_COVERED: usize = 10;
@@ -25,6 +27,7 @@ pub struct Head {
 pub struct Workspace {
     pub plan: Plan,
     pub passage: Passage,
+    pub frame: Frame,
     /// The bits of the covered words in which all datagrams of a run must be alike.
     compared: [u64; MOST_COVERED],
     pub heads: [Head; MOST_IN_RUN],
@@ -89,11 +92,28 @@ impl Head {
         datagram.packet.load(datagram.start, &mut self.words[FRONT_WORDS..], datagram.length)
     }
 
-    /// Unmasks the covered words, if the message is authentic.
+    /// Masks the covered words, or unmasks them. The verifier would follow this anew for each length that [`Self::tag`] can
+    /// find, so the two are kept apart.
     #[inline(never)]
-    pub fn reveal(&mut self, slot: &KeySlot, loan: Loan) -> Option<()> {
+    fn mask(&mut self, slot: &KeySlot, loan: Loan) -> Option<()> {
+        let front = self.front;
+        slot.keys(loan)?.mask(front, self.covered()?);
+        Some(())
+    }
+
+    /// Puts the message's tag into its front.
+    #[inline(never)]
+    fn tag(&mut self, slot: &KeySlot, loan: Loan) -> Option<()> {
         let (front, rest) = (self.front, self.rest);
-        slot.keys(loan).filter(|_| front.index == loan.index())?.reveal(front, self.covered()?, rest)
+        self.front.tag = slot.keys(loan)?.tag(front, self.covered()?, rest);
+        Some(())
+    }
+
+    /// Unmasks the covered words, if the message is authentic.
+    pub fn reveal(&mut self, slot: &KeySlot, loan: Loan) -> Option<()> {
+        self.tag(slot, loan)?;
+        (self.front.tag == self.words[2] && self.front.index == loan.index())
+            .then(|| self.mask(slot, loan))?
     }
 
     /// Makes the changes of the relay's step. The flow, in the last two bytes of the fixed part, stays as each datagram has it.
@@ -107,18 +127,18 @@ impl Head {
     }
 
     /// Makes it the head of a message under this key. If that fails, it is left with nothing to read.
-    #[inline(never)]
     pub fn conceal(&mut self, slot: &KeySlot, loan: Loan, counter: u64, is_last: bool) -> Option<()> {
-        let (front, rest) = (Front { index: loan.index(), counter, is_last, ..self.front }, self.rest);
-        let Some((keys, covered)) = slot.keys(loan).zip(self.covered()) else { return self.erase() };
-        let tag = keys.conceal(front, covered, rest);
-        [self.words[0], self.words[1], self.words[2]] = Front { tag, ..front }.words();
+        (self.front.index, self.front.counter, self.front.is_last) = (loan.index(), counter, is_last);
+        if self.mask(slot, loan).and_then(|()| self.tag(slot, loan)).is_none() {
+            return self.erase();
+        }
+        [self.words[0], self.words[1], self.words[2]] = self.front.words();
         Some(())
     }
 
     /// The next node will refuse it.
     pub fn erase(&mut self) -> Option<()> {
-        self.words.iter_mut().for_each(|word| *word = core::hint::black_box(0));
+        fill_with_zeros(&mut self.words);
         None
     }
 
@@ -158,6 +178,11 @@ impl Header for Head {
     }
 }
 
+/// The compiler would call `memset` for plain zeros, and the kernel has none.
+fn fill_with_zeros(words: &mut [u64]) {
+    words.fill(core::hint::black_box(0));
+}
+
 /// Has the bits set that belong to the first so many bytes, in the word of this index.
 fn bytes_before(length: usize, index: usize) -> u64 {
     u64::MAX.unbounded_shl(8 * length.saturating_sub(8 * index) as u32) ^ u64::MAX
@@ -168,32 +193,36 @@ impl Workspace {
         &mut self.heads[core::hint::black_box(number) % MOST_IN_RUN]
     }
 
-    /// Reads what follows a head's covered words, which is so many bytes from this offset of the packet on, and gives the head
-    /// its checksum. It fails unless those that lie beyond the datagram are zeros.
+    /// Reads what follows a head's covered words, which is so many bytes from this offset of the packet on.
+    /// It fails unless those that lie beyond the datagram are zeros.
     #[inline(never)]
     pub fn read_rest(&mut self, datagram: &Datagram, number: usize, at: usize, length: usize) -> Option<()> {
         let front = self.head(number).front;
         let own = usize::from(front.length).checked_sub(front.rest_offset() - FRONT)?;
-        let words = (crate::hop::message_length(front.length.into()) - front.rest_offset()) / 8;
         // The padding begins in this word, and may reach into a further block.
         let end = datagram.packet.hide(own / 8);
         let tail = self.rest.get_mut(end..)?.first_chunk_mut::<{ BLOCK + 2 }>()?;
-        tail.iter_mut().for_each(|word| *word = core::hint::black_box(0));
+        fill_with_zeros(tail);
         datagram.packet.load(at, &mut self.rest, length)?;
         let &[last, second, third] = self.rest.get(end..)?.first_chunk()?;
-        if last >> (own % 8 * 8) | second | third != 0 {
-            return None;
-        }
-        let (mut checksum, blocks) = (Checksum::default(), words.div_ceil(BLOCK));
-        for (index, block) in self.rest.as_chunks::<BLOCK>().0.iter().enumerate() {
-            if index >= datagram.packet.hide(blocks) {
+        (last >> (own % 8 * 8) | second | third == 0).then_some(())
+    }
+
+    /// Gives the head of this number the checksum of the rest that was read last.
+    #[inline(never)]
+    pub fn sum_rest(&mut self, datagram: &Datagram, number: usize) {
+        let front = self.head(number).front;
+        let words = (message_length(front.length.into()) - front.rest_offset()) / 8;
+        let (mut checksum, mut left) = (Checksum::default(), datagram.packet.hide(words) as isize);
+        for block in kernel::halves(&self.rest).as_chunks::<{ 2 * BLOCK }>().0 {
+            if datagram.packet.hide(left as usize) as i32 <= 0 {
                 break;
             }
-            checksum.add(block);
+            _ = block.each_ref().map(|&half| checksum.add(half));
+            left -= BLOCK as isize;
         }
-        checksum.remove_zeros(blocks * BLOCK - words);
+        checksum.remove_zeros(left.unsigned_abs());
         self.head(number).rest = checksum;
-        Some(())
     }
 
     /// Writes so many bytes of the rest at this offset of the packet.
@@ -215,8 +244,11 @@ impl Workspace {
     pub fn compare(&self, number: usize) -> Option<()> {
         let head = |number: usize| &self.heads[core::hint::black_box(number) % MOST_IN_RUN];
         let (first, this) = (&self.heads[0], head(number));
-        let words = first.words[FRONT_WORDS..].iter().zip(&this.words[FRONT_WORDS..]).zip(&self.compared);
-        let differs = words.fold(0, |all, ((first, this), compared)| all | (first ^ this) & compared);
+        let differs = (0..MOST_COVERED).fold(0, |all, index| {
+            // Otherwise the compiler would put all the words on the stack first.
+            core::hint::black_box(all)
+                | (first.words[FRONT_WORDS + index] ^ this.words[FRONT_WORDS + index]) & self.compared[index]
+        });
         let is_next = this.front.counter > head(number - 1).front.counter && !this.front.is_last;
         (differs == 0 && is_next && this.front.covered == first.front.covered).then_some(())
     }

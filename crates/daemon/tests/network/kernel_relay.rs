@@ -15,21 +15,25 @@ use nix::sys::socket::{setsockopt, sockopt};
 use crate::world::World;
 
 impl World {
-    fn kernel_relay(&self, node: usize) -> KernelRelay {
+    pub fn kernel_relay(&self, node: usize) -> KernelRelay {
         self.status(node).and_then(|status| status.kernel_relay).unwrap_or_default()
     }
 
     /// Waits until node 2's kernel relays pings between the nodes 1 and 3.
-    fn until_the_kernel_relays(&self) {
+    pub fn until_the_kernel_relays(&self) {
+        self.until_relayed_by_kernel_of(2);
+    }
+
+    pub fn until_relayed_by_kernel_of(&self, relay: usize) {
         self.until("the kernel relays", || {
-            let before = self.kernel_relay(2).packets;
-            self.attempt(1, "ping -c1 -W1 10.9.0.3").is_ok() && self.kernel_relay(2).packets >= before + 2
+            let before = self.kernel_relay(relay).packets;
+            self.attempt(1, "ping -c1 -W1 10.9.0.3").is_ok() && self.kernel_relay(relay).packets >= before + 2
         });
     }
 
     /// Sends numbered datagrams of these sizes in turn from node 1 to node 3, during `work`. That can see how many have been
     /// sent. Gives the numbers as they arrived.
-    fn with_flow(&self, sizes: &[usize], work: impl FnOnce(&AtomicU32)) -> Vec<u32> {
+    pub fn with_flow(&self, sizes: &[usize], work: impl FnOnce(&AtomicU32)) -> Vec<u32> {
         let [sender, receiver] =
             [1, 3].map(|node| self.within(node, || UdpSocket::bind("0.0.0.0:5300").unwrap()));
         setsockopt(&receiver, sockopt::RcvBufForce, &(16 << 20)).unwrap();
@@ -46,17 +50,29 @@ impl World {
             }
         };
         scope(|scope| {
-            scope.spawn(send);
+            let sending = scope.spawn(send);
+            let receiver = &receiver;
+            let receiving = scope.spawn(move || {
+                let (mut number, mut arrived) = ([0; 4], Vec::new());
+                loop {
+                    match (sending.is_finished(), receiver.recv(&mut number)) {
+                        (_, Ok(_)) => arrived.push(u32::from_be_bytes(number)),
+                        (true, Err(_)) => return arrived,
+                        (false, Err(_)) => {}
+                    }
+                }
+            });
             work(&sent);
             is_over.store(true, Relaxed);
-        });
-        let mut number = [0; 4];
-        std::iter::from_fn(|| receiver.recv(&mut number).ok().map(|_| u32::from_be_bytes(number))).collect()
+            receiving.join().unwrap()
+        })
     }
 
-    fn until_more(&self, sent: &AtomicU32, more: u32) {
+    /// Gives the number that has been sent at the least.
+    pub fn until_more(&self, sent: &AtomicU32, more: u32) -> u32 {
         let enough = sent.load(Relaxed) + more;
         self.until("more has been sent", || sent.load(Relaxed) >= enough);
+        enough
     }
 }
 
@@ -109,17 +125,26 @@ fn a_flow_keeps_its_order_though_only_the_daemon_can_relay_its_large_packets() {
     world.until_the_kernel_relays();
     assert!(world.run(2, "tc filter show block 6327").contains("neap"));
     let before = world.kernel_relay(2).packets;
-    let arrived = world.with_flow(&[1300, 100, 100, 100, 100, 100], |sent| world.until_more(sent, 6000));
+    let arrived = world.with_flow(&[1300, 100, 100, 100, 100, 100], |sent| _ = world.until_more(sent, 6000));
     assert!(arrived.len() >= 6000 && arrived.iter().copied().eq(0..arrived.len() as u32), "{arrived:?}");
     assert!(world.kernel_relay(2).packets > before);
 }
 
 #[test]
 fn the_kernel_stops_relaying_for_a_daemon_that_is_paused_or_dead_and_no_packet_arrives_twice() {
-    if !neap_sandbox::is_real_root() {
-        return;
+    if neap_sandbox::is_real_root() {
+        pause_and_kill_the_relay(World::chain(3));
     }
-    let mut world = World::chain(3);
+}
+
+#[test]
+fn a_paused_or_dead_daemons_kernel_relays_nothing_between_built_in_tunnels_either() {
+    if neap_sandbox::is_real_root() {
+        pause_and_kill_the_relay(World::sealed_chain());
+    }
+}
+
+fn pause_and_kill_the_relay(mut world: World) {
     let passed_on = |world: &World| {
         let shown: serde_json::Value = serde_json::from_str(&world.run(2, "ip -s -j link show to3")).unwrap();
         shown[0]["stats64"]["tx"]["packets"].as_u64().unwrap()
@@ -149,11 +174,13 @@ fn a_tunnel_that_the_firewall_closes_is_given_up_though_the_kernel_relays_over_i
     if !neap_sandbox::is_real_root() {
         return;
     }
-    for (hook, tunnel) in [("input", "iifname to1"), ("output", "oifname to3")] {
-        let world = World::chain(3);
+    let hooks = [("input", "iifname to1"), ("output", "oifname to3")];
+    for (is_built_in, (hook, tunnel)) in [false, true].into_iter().flat_map(|it| hooks.map(|hook| (it, hook)))
+    {
+        let world = if is_built_in { World::sealed_chain() } else { World::chain(3) };
         world.until_the_kernel_relays();
         world.with_flow(&[100], |_| {
-            world.firewall(2, hook, &format!("{tunnel} udp dport 6327 drop"));
+            world.firewall(2, hook, &format!("{tunnel} udp dport 6327-6328 drop"));
             world.until("the tunnel is down", || world.status(2).unwrap().peers_up == 1);
         });
     }

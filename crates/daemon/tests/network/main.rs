@@ -4,6 +4,7 @@ mod alerts;
 mod directory;
 mod encrypted;
 mod holes;
+mod hop_messages;
 mod kernel_relay;
 mod middlebox;
 mod pacing;

@@ -62,6 +62,8 @@ pub struct Read {
     pub weight: u64,
     /// All that arrived in the queue before this time is in this read, or in an earlier one.
     pub until: Time,
+    /// When the last of its messages arrived.
+    pub latest: Time,
     /// A socket's read has these, and a bit for each message that it has not handed to a ring.
     socket: Option<(Clocks, u128)>,
 }
@@ -159,6 +161,7 @@ impl ReadState {
             emptied,
             weight,
             until,
+            latest,
             socket: Some((clocks, kept)),
         }
     }
@@ -199,6 +202,7 @@ impl ReadState {
             emptied,
             weight,
             until,
+            latest,
             socket: None,
         }
     }

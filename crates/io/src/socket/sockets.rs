@@ -125,6 +125,12 @@ impl Sockets {
         self.slots[usize::from(number)].socket.load()
     }
 
+    /// Whether the queue is empty, and all that was read from it has been counted.
+    pub(super) fn is_idle(&self, queue: Queue) -> bool {
+        let is_empty = self.get(queue.socket()).as_ref().is_none_or(|it| it.empty_queues()[queue.index()]);
+        self.progress[queue.0].has_reached(Time::NEVER, is_empty)
+    }
+
     pub(super) fn progress(&self, source: usize) -> &Progress {
         &self.progress[source]
     }

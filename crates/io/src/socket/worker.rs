@@ -50,7 +50,8 @@ const LEAST_SLEEP: Span = Span(100);
 struct Batch {
     packets: neap_plane::Batch,
     /// The receive queues that it was read from. All that arrived in each before this time is in it, or in an earlier one.
-    read_until: Vec<(usize, Time)>,
+    /// The second time is that of the last message that was read.
+    read_until: Vec<(usize, Time, Time)>,
 }
 
 /// Each has cache lines of its own.
@@ -361,11 +362,13 @@ impl<'a> Worker<'a> {
             relay.post_control_packets();
         }
         packets.count(plane);
-        read_until.iter().for_each(|&(source, until)| sockets.progress(source).end(until));
+        read_until.iter().for_each(|&(source, until, _)| sockets.progress(source).end(until));
         packets.finish(plane, &mut self.forwarder.backend);
-        packets.heard.report(|(socket, number)| {
+        packets.heard.report(|(socket, number), is_for_order| {
             let queue = usize::from(socket) * QUEUES + queue_of(number);
-            read_until.iter().rfind(|&&(source, _)| source == queue).map(|&(_, until)| until)
+            let &(_, until, latest) = read_until.iter().rfind(|&&(source, ..)| source == queue)?;
+            // A datagram that had passed the kernel's relay may have been just short of the queue as that was found empty.
+            Some(if is_for_order && !sockets.is_idle(Queue(queue)) { latest } else { until })
         });
         read_until.clear();
         if let Some(older) = self.batch.replace(batch) {
@@ -437,7 +440,7 @@ impl<'a> Worker<'a> {
             return sockets.progress(source).end(read.until);
         }
         let fill = |this: &mut Self, batch: &mut Batch| {
-            batch.read_until.push((source, read.until));
+            batch.read_until.push((source, read.until, read.latest));
             this.forwarder.take_datagrams(
                 plane,
                 &mut batch.packets,

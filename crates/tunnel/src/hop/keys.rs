@@ -48,7 +48,7 @@ pub fn frame_hop(out: &mut Vec<u8>, key: &HopKey, is_last: bool, write: impl FnO
 fn split(front: Front, message: &mut [u8]) -> (&mut [[u8; 8]], Checksum) {
     let (covered, rest) = message[FRONT..].as_chunks_mut().0.split_at_mut(front.covered.into());
     let mut checksum = Checksum::default();
-    checksum.add(rest);
+    rest.as_flattened().as_chunks().0.iter().for_each(|&half| checksum.add(u32::from_le_bytes(half)));
     (covered, checksum)
 }
 
@@ -65,7 +65,8 @@ impl HopCipher {
     /// Says where in the message its datagram lies, if it is authentic.
     pub fn reveal(&self, front: Front, message: &mut [u8]) -> Option<std::ops::Range<usize>> {
         let (covered, rest) = split(front, message);
-        self.0.reveal(front, covered, rest).map(|()| FRONT..FRONT + usize::from(front.length))
+        (self.0.tag(front, covered, rest) == front.tag).then(|| self.0.mask(front, covered))?;
+        Some(FRONT..FRONT + usize::from(front.length))
     }
 
     pub fn conceal(&self, front: Front, message: &mut [u8]) {
@@ -76,7 +77,8 @@ impl HopCipher {
 #[inline]
 fn conceal(keys: &Keys, front: Front, message: &mut [u8]) {
     let (covered, rest) = split(front, message);
-    let tag = keys.conceal(front, covered, rest);
+    keys.mask(front, covered);
+    let tag = keys.tag(front, covered, rest);
     message[..FRONT].copy_from_slice(Front { tag, ..front }.words::<[u8; 8]>().as_flattened());
 }
 
@@ -167,7 +169,10 @@ impl OpeningKey {
     /// Opens a message in place, and gives its datagram.
     pub(super) fn open<'a>(&self, front: Front, message: &'a mut [u8]) -> Result<&'a mut [u8], Refused> {
         let (covered, rest) = split(front, message);
-        self.keys.reveal(front, covered, rest).ok_or(Refused::Unauthentic)?;
+        if self.keys.tag(front, covered, rest) != front.tag {
+            return Err(Refused::Unauthentic);
+        }
+        self.keys.mask(front, covered);
         let (datagram, padding) = message[FRONT..].split_at_mut(front.length.into());
         // Nothing else is safe with only a checksum behind its first bytes.
         let is_sealed =

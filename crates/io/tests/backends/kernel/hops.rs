@@ -1,7 +1,5 @@
 //! What the kernel does only on built-in tunnels.
 
-use neap_packet::kind::DATA_PIECE;
-
 use super::*;
 
 /// The header of [`sealed`] has so many bytes.
@@ -85,7 +83,7 @@ fn a_run_with_one_odd_message_goes_to_the_daemon_untouched_and_later_packets_fol
             let refused: Vec<_> =
                 (0..12).filter(|&number| !kernel.opens_in_daemon(&messages[number])).collect();
             assert_eq!(refused, Vec::from_iter(matches!(fault, 1..=3).then_some(odd)));
-            assert!(!kernel.relays_sealed(&sealed(table, 15, 2, 40)));
+            assert!(!kernel.relays_sealed(&sealed(table, dest(0), 2, 40)));
         }
     });
 }

@@ -12,6 +12,7 @@ use neap_core::{Arrival, Count, LinkId, NoTraffic, NodeId, Record, Router, Span,
 use neap_header::{EMPTY_SLOT, Fields, Fixed, FlowLabel, Rule, SEAL_MARK, ecn};
 use neap_io::memory::{Datagram, Mail, Memory};
 use neap_packet::DataPacket;
+use neap_packet::kind::DATA_PIECE;
 use neap_plane::{Plane, Snapshot, Tunnel, Tunnels};
 use neap_relay::{Director, Hook, Program, Relay};
 use neap_sandbox::Namespace;
@@ -399,6 +400,31 @@ fn nothing_overtakes_what_its_flow_has_in_the_daemon_and_a_hello_counts_the_data
         assert!(kernel.relays(0, &small));
         kernel.director.relay().post_control_packets();
         assert_eq!(kernel.mail.take_packets()[0].0.arrival.data.packets, 5);
+    });
+}
+
+#[test]
+fn a_run_follows_any_of_its_flows_to_the_daemon_and_a_busy_link_comes_back_flow_by_flow() {
+    Kernel::test(|mut kernel, table| {
+        let link = &kernel.state.links[0];
+        let catch_up = || {
+            std::thread::sleep(std::time::Duration::from_micros(2));
+            link.caught_up.store(neap_sys::now().0, Relaxed);
+        };
+        let [first, second, third] = [1, 2, 3].map(|flow| ordinary(table, flow, &[0; 9]));
+        let run = frame(0, 0, &[&first[..], &second].concat());
+        catch_up();
+        assert!(!kernel.relays(0, &ordinary(table, 2, &[0; LIMIT])) && kernel.relays(0, &first));
+        assert_eq!(kernel.run(0, &run, first.len()).0, NEXT);
+        assert!(!kernel.relays(0, &first));
+
+        catch_up();
+        assert!(!kernel.relays(0, &[DATA_PIECE; 60]) && !kernel.relays(0, &first));
+        catch_up();
+        let piece_is_read = link.caught_up.swap(neap_sys::now().0 - 500_000, Relaxed);
+        assert!(!kernel.relays(0, &second));
+        link.caught_up.store(piece_is_read, Relaxed);
+        assert_eq!([&first, &second, &third].map(|packet| kernel.relays(0, packet)), [true, false, true]);
     });
 }
 
