@@ -27,6 +27,8 @@ pub struct Candidate {
     samples: Vec<Option<Span>>,
     pub asked: Option<Time>,
     overlay: Option<Overlay>,
+    /// How often the map has been searched for that.
+    searches: u8,
 }
 
 /// The overlay's path to the same node.
@@ -42,7 +44,7 @@ struct Overlay {
 
 impl Candidate {
     pub fn new(turn: Span) -> Self {
-        Self { turn, samples: Vec::new(), asked: None, overlay: None }
+        Self { turn, samples: Vec::new(), asked: None, overlay: None, searches: 0 }
     }
 
     pub fn note_sample(&mut self, delay: Option<Span>) {
@@ -52,6 +54,7 @@ impl Candidate {
 
     /// Takes the delay of the overlay's shortest path, if there is one.
     pub fn note_overlay(&mut self, now: Time, delay: Option<Span>) {
+        self.searches = self.searches.saturating_add(1);
         self.overlay = match (self.overlay, delay) {
             (known, None) => known.map(|it| Overlay { is_present: false, ..it }),
             (Some(it), Some(delay)) if delay <= it.least + NOISE => {
@@ -70,6 +73,17 @@ impl Candidate {
     /// Whether it has yet to be measured often enough to be judged.
     pub fn is_new(&self) -> bool {
         self.overlay().is_some() && self.samples.len() < SAMPLES
+    }
+
+    /// Whether it is too early to say if it saves anything. A fleet that has just started may not be in the map yet.
+    pub fn is_pending(&self) -> bool {
+        self.is_new() || self.overlay.is_none() && usize::from(self.searches) < SAMPLES
+    }
+
+    /// Whether it may save enough, for all that is known: the overlay has no path to compare, or answers are missing.
+    pub fn is_unknown(&self, least_gain: Span) -> bool {
+        let may_save = self.samples.iter().flatten().all(|&it| self.saves(it, least_gain));
+        !self.is_pending() && (self.overlay().is_none() || may_save && self.samples.contains(&None))
     }
 
     fn saves(&self, delay: Span, least_gain: Span) -> bool {

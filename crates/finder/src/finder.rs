@@ -198,10 +198,12 @@ impl Finder {
 
     /// How many paths may yet be added to those, as they have not been measured often enough.
     pub fn unmeasured(&self, now: Time) -> usize {
-        let is_search_due = now >= self.next_search;
-        self.without_tunnels()
-            .filter(|(_, it)| self.is_measuring(now) && (is_search_due || it.is_new()))
-            .count()
+        self.without_tunnels().filter(|(_, it)| self.is_measuring(now) && it.is_pending()).count()
+    }
+
+    /// The far ends of the paths that could not be judged.
+    pub fn unknown(&self) -> impl Iterator<Item = NodeId> {
+        self.without_tunnels().filter(|(_, it)| it.is_unknown(self.least_gain())).map(|(far, _)| far)
     }
 
     fn without_tunnels(&self) -> impl Iterator<Item = (NodeId, &Candidate)> {

@@ -210,6 +210,7 @@ impl Finding {
             discovers: rules(config).is_some() && may_find(config),
             least_gain_ms: millis(finder.least_gain()),
             unmeasured: finder.unmeasured(now),
+            unknown: finder.unknown().map(|far| far.0).collect(),
             open: peers.found().map(open).collect(),
             direct: direct.collect(),
         })

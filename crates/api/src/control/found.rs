@@ -24,6 +24,8 @@ pub struct Advice {
     pub least_gain_ms: f64,
     /// The paths that it has yet to measure often enough. `direct` is complete once there are none.
     pub unmeasured: usize,
+    /// The far ends of the paths that could not be judged: they did not always answer, or the overlay has no sound way there.
+    pub unknown: Vec<u16>,
     pub open: Vec<FoundTunnel>,
     /// The paths that save `least_gain_ms` and have no tunnel. Only one end of each tells of it.
     pub direct: Vec<DirectPath>,

@@ -85,18 +85,23 @@ fn worth_opening(daemon: &dyn Daemon, map: &FleetMap, check: &mut Check) -> Vec<
     };
     let relays = map.nodes.iter().filter(|it| it.state != NodeState::Unreachable && !it.never_transit);
     let (mut waiting, mut direct) = (Vec::from_iter(relays.map(|it| it.id)), Vec::new());
-    let began = daemon.now();
+    let (began, mut unknown) = (daemon.now(), Vec::new());
     for round in 0.. {
         let answers =
             check.ask::<found::Advice>(daemon, map, waiting.drain(..), &errand, "which paths they have");
         let is_last = daemon.now() >= began + WAIT_FOR;
         for (node, answer) in answers {
             waiting.extend((answer.unmeasured > 0).then_some(node));
+            if answer.unmeasured > 0 && !is_last {
+                continue;
+            }
+            unknown
+                .extend(answer.unknown.iter().map(|&far| format!("{} - {}", map.name(node), map.name(far))));
             let path = |it: &found::DirectPath| Direct {
                 ends: [node, it.to].map(NodeId),
                 delay: Span::from_secs(it.delay_ms / 1e3),
             };
-            direct.extend(answer.direct.iter().filter(|_| answer.unmeasured == 0 || is_last).map(path));
+            direct.extend(answer.direct.iter().map(path));
         }
         if waiting.is_empty() || is_last {
             break;
@@ -108,6 +113,10 @@ fn worth_opening(daemon: &dyn Daemon, map: &FleetMap, check: &mut Check) -> Vec<
     if !waiting.is_empty() {
         let names = Vec::from_iter(waiting.into_iter().map(|it| map.name(it)));
         check.doubts.push(format!("these have not measured all their paths: {}", list(&names)));
+    }
+    if !unknown.is_empty() {
+        let why = "these direct paths did not always answer, or have an end that is drained or gone";
+        check.doubts.push(format!("{why}: {}", list(&unknown)));
     }
     let directions = map
         .tunnels

@@ -36,6 +36,14 @@ impl Fleet {
         found.map(|it| it.interface).collect()
     }
 
+    /// What `neap map --advise` says.
+    fn advised(&mut self) -> neap_cli::map::Advice {
+        let job = self.network.spawn(2, |daemon| {
+            neap_cli::map::Advice::ask(daemon, &neap_cli::map::questions::census(daemon, false).unwrap())
+        });
+        self.network.finish(job)
+    }
+
     fn advice(&mut self, node: usize) -> Advice {
         match self.network.ask(node, Request::Errand { node: None, errand: Errand::Advice { measure: true } })
         {
@@ -52,6 +60,7 @@ fn a_found_tunnel_outlasts_restarts_and_a_new_key_without_loss_and_ends_with_a_r
     for node in [2, 3] {
         fleet.network.restart(node);
         fleet.network.run_for(Span::secs(1));
+        assert!(fleet.network.peers(node).iter().any(|it| it.found), "it has kept the tunnel");
         fleet.network.until_way_is(2, 3, 3);
     }
     fleet.rotate(3, 77);
@@ -161,15 +170,21 @@ fn a_fleet_without_discover_measures_only_when_asked_and_opens_nothing() {
 fn the_advice_is_what_discover_would_open_and_it_opens_nothing() {
     let mut fleet = Fleet::star(4, "");
     fleet.start_up(4);
-    fleet.network.run_for(Span::secs(10));
-    let job = fleet.network.spawn(2, |daemon| {
-        neap_cli::map::Advice::ask(daemon, &neap_cli::map::questions::census(daemon, false).unwrap())
-    });
-    let advice = fleet.network.finish(job);
+    let advice = fleet.advised();
     let pairs = advice.worth_opening.iter().map(|it| (it.from_id.min(it.to_id), it.from_id.max(it.to_id)));
     assert_eq!(std::collections::BTreeSet::from_iter(pairs), [(2, 3), (2, 4), (3, 4)].into(), "{advice:?}");
     assert!(advice.worth_opening.iter().all(|it| (it.way_round_ms - it.delay_ms - 10.0).abs() < 1.0));
     assert!(advice.summary().ends_with("Idle tunnels: 0. Single points of failure: 4."), "{advice:?}");
     fleet.network.run_for(Span::secs(90));
     assert_eq!(fleet.found(2), [""; 0]);
+}
+
+#[test]
+fn the_advice_names_the_paths_that_it_could_not_measure() {
+    let mut fleet = Fleet::star(4, "");
+    fleet.start_up(4);
+    fleet.set_cut(2, 3, true);
+    let advice = fleet.advised();
+    assert_eq!(advice.worth_opening.len(), 2);
+    assert!(matches!(&advice.unknown[..], [it] if it.ends_with("gone: node3 - node2")), "{advice:?}");
 }
