@@ -62,11 +62,11 @@ groups:
         annotations:
           summary: "{{ $labels.peer }} on {{ $labels.instance }} is down"
       - alert: NeapPeerFlapping
-        expr: increase(neap_peer_downs_total[15m]) > 3 or neap_peer_shunned == 1
+        expr: increase(neap_peer_downs_total[15m]) > 3 or neap_peer_shunned == 1 or neap_peer_relapsing == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.peer }} on {{ $labels.instance }} keeps failing"
+          summary: "{{ $labels.peer }} on {{ $labels.instance }} keeps dropping, stalling or failing"
       - alert: NeapTunnelLossy
         expr: neap_peer_loss_ratio > 0.01
         for: 5m

@@ -149,6 +149,7 @@ impl Findings {
                 drained: it.drained,
                 shunned: it.shunned,
                 found: it.found,
+                relapsing: it.relapsing,
                 delay_ms: millis(it.distance),
                 out_ms: it.out.and_then(millis),
                 queue_ms: Some(it.queue.as_secs() * 1e3),

@@ -100,6 +100,9 @@ pub struct Tunnel {
     /// Neap opened it by itself. Known only while it is up.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub found: bool,
+    /// It is avoided, because it or the node at its far end kept dropping, stalling or failing.
+    #[serde(default)]
+    pub relapsing: bool,
     pub delay_ms: Option<f64>,
     /// The estimate for this direction, where the two are told apart.
     #[serde(default, skip_serializing_if = "Option::is_none")]

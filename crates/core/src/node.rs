@@ -18,10 +18,6 @@ const FRESH_FOR_EACH_FLOW: Span = Span(10);
 /// How long a reading of the flows that have ended is reused. They are remembered for far longer.
 const ENDED_KEEPS: Span = Span::secs(2);
 
-/// The settling window that a link reports while its policer is newly found. Routes may retreat from the
-/// policer in that time, in spite of their holds.
-pub(crate) const POLICER_WINDOW: Span = Span::secs(2);
-
 /// On its first so many hops, out and back, a refresh probe waits to travel with a hello. If it waited on
 /// more hops, it could come home after its detour had been dropped as unconfirmed.
 const LEISURELY_HOPS: usize = 9;
@@ -102,7 +98,7 @@ impl Node<'_> {
 
     pub fn traits(&self, link: LinkId) -> Option<Traits> {
         Some(Traits {
-            loss_price: self.links[link.index()].as_ref()?.loss_price(),
+            loss_price: self.links[link.index()].as_ref()?.loss_price(self.now),
             uplink: self.usage(link)?.uplink.map(|id| id.0),
             drops_repair: false,
         })
@@ -111,8 +107,7 @@ impl Node<'_> {
     /// What is left of the link's settling window, in which the routes that cross it may change in spite of
     /// their holds.
     pub fn window(&self, link: LinkId) -> Span {
-        let policed = self.usage(link).is_some_and(|usage| usage.policed);
-        self.vector.link_window(self.now, link).max(if policed { POLICER_WINDOW } else { Span::ZERO })
+        self.vector.link_window(self.now, link)
     }
 
     fn age_readings(&mut self) {

@@ -188,7 +188,7 @@ impl Node {
     pub fn learned_capacities(&self, now: Nanos) -> Vec<Option<Rate>> {
         let capacity = |(link, id): (&Link, u16)| {
             let router = self.router.as_ref().filter(|_| link.is_added)?;
-            router.link_view(self.clock.read(now), LinkId(id)).capacity_to_keep
+            router.link_view(self.clock.read(now), LinkId(id)).capacity
         };
         self.links.iter().zip(0..).map(capacity).collect()
     }

@@ -148,6 +148,9 @@ pub struct Alternative {
     pub relay_delay_ms: f64,
     /// The path crosses something that is drained, shunned or very lossy.
     pub last_resort: bool,
+    /// How much longer the tunnel to the neighbour is avoided, because it kept dropping, stalling or failing.
+    #[serde(default)]
+    pub relapsing_for_s: f64,
     pub standing: Standing,
 }
 

@@ -12,12 +12,15 @@ use crate::units::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
 
-const PER_PEER: [(&str, &str, Reading); 24] = [
+const PER_PEER: [(&str, &str, Reading); 25] = [
     ("up", "Whether the neighbour answers.", |peer| Some((peer.state == PeerState::Up).into())),
     ("drained", "Whether either end has drained the tunnel.", |peer| Some(peer.drained.into())),
     ("found", "Whether Neap has opened the tunnel by itself.", |peer| Some(peer.found.into())),
     ("shunned", "Whether the tunnel is a last resort because it kept failing.", |peer| {
         Some((peer.shunned_for_s > 0.0).into())
+    }),
+    ("relapsing", "Whether the tunnel is avoided because it keeps dropping, stalling or failing.", |peer| {
+        Some((peer.relapsing_for_s > 0.0).into())
     }),
     ("routes", "The nodes that the neighbour is the next hop to.", |peer| Some(peer.routes as f64)),
     ("detours", "This node's detours that start on the tunnel.", |peer| Some(peer.detours as f64)),

@@ -357,6 +357,9 @@ pub struct Peer {
     #[serde(default)]
     pub priority_drops: ByPriority<u64>,
     pub shunned_for_s: f64,
+    /// How much longer it is avoided in any way, because it kept dropping, stalling or failing.
+    #[serde(default)]
+    pub relapsing_for_s: f64,
     /// By either end.
     #[serde(default)]
     pub drained: bool,

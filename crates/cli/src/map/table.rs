@@ -47,6 +47,7 @@ pub(super) fn tunnel_row(it: &Tunnel) -> [String; 10] {
         (it.dropped > Some(0.0), "overloaded"),
         (it.drained, "drained"),
         (it.shunned, "shunned"),
+        (it.relapsing, "relapsing"),
         (it.uplink.is_some(), "shared uplink"),
         (it.found, "found"),
     ];

@@ -151,6 +151,9 @@ pub fn peers(peers: &[Peer]) -> String {
             PeerState::Up if peer.shunned_for_s > 0.0 => {
                 format!("up, shunned for {}", age(peer.shunned_for_s))
             }
+            PeerState::Up if peer.relapsing_for_s > 0.0 => {
+                format!("up, relapsing, avoided for {}", age(peer.relapsing_for_s))
+            }
             PeerState::Up => "up".into(),
         };
         let state = match (peer.found, peer.closing) {
@@ -415,6 +418,13 @@ fn path(path: &TracedPath, why: &Explanation) -> String {
 fn standing(alternative: &Alternative, why: &Explanation) -> String {
     let gap = alternative.metric_ms.zip(why.metric_ms).map(|(its, ours)| its - ours);
     match alternative.standing {
+        Standing::InUse if alternative.relapsing_for_s > 0.0 => {
+            "in use, though it keeps dropping, stalling or failing".into()
+        }
+        Standing::Slower if alternative.relapsing_for_s > 0.0 => format!(
+            "keeps dropping, stalling or failing: avoided for {}",
+            age(alternative.relapsing_for_s.ceil())
+        ),
         Standing::InUse if alternative.last_resort => "in use, as a last resort".into(),
         Standing::InUse => "in use".into(),
         Standing::Slower if alternative.last_resort => {

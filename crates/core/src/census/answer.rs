@@ -62,6 +62,7 @@ fn reading(now: Time, link: &Link, usage: Usage, shared: Option<Usage>) -> Tunne
         condition: view.condition,
         drained: view.drained,
         shunned: view.shunned_for > Span::ZERO,
+        relapsing: view.relapsing_for > Span::ZERO,
         full: measured && offered > FILL * capacity,
         distance: view.distance,
         out: view.directions.map(|it| it.out),

@@ -12,7 +12,7 @@ use super::faults::Faults;
 use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
 use super::steps::{URGENT, crosses};
-use crate::link::{BULK_SHARE, FAILED, LAST_RESORT, SHUNNED};
+use crate::link::{BULK_SHARE, FAILED};
 use crate::map::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
 use crate::owner::room::{BRIM, BULK_GAIN, FAR_GAIN, FILL};
 use crate::wire::{Elasticity, Hop};
@@ -168,7 +168,7 @@ impl<'a> Planner<'a> {
         let cost = |step: &Step| {
             let (to, cost) =
                 self.reports.get(step.tunnel).map_or((step.to, step.cost), |hop| (hop.to, hop.cost));
-            let is_shunned = cost.0 % LAST_RESORT.0 >= SHUNNED.0;
+            let is_shunned = cost.cost().tier.is_shunned;
             (to == step.to && (pressing || !is_shunned) && admits(step.tunnel)).then_some(cost)
         };
         self.graph.shortest(self.dest, under, cost).map(Into::into)

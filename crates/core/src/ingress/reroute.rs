@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Ingress;
 use super::steps::URGENT;
-use crate::link::{FAILED, NEARLY_FAILED};
+use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{FRESH_MAP, RECENT_MAP, is_longer};
 use crate::node::Node;
 use crate::vector::{Urgency, is_large_gain, margin, spans_last_resort};
@@ -101,7 +101,7 @@ impl Prospect {
         let is_large = is_large_gain(gain, best.metric);
         let prompt = settling && is_large || has_failed && fleeing;
         let mut dwell = if prompt { Span::ZERO } else { law.dwell };
-        if !settling && best.metric > NEARLY_FAILED && node.vector.hold_left(now, dest) > Span::ZERO {
+        if !settling && best.metric > LAST_RESORT && node.vector.hold_left(now, dest) > Span::ZERO {
             // Both paths may cross the same failed tunnel, and the news that its price has fallen may have come by one first.
             dwell = law.dwell;
             if std::mem::replace(&mut self.held_until, now) > now {

@@ -29,7 +29,7 @@ const DOUBLES_IN: Span = Span::secs(6);
 /// An audit lasts for at least this long beyond two round trips, or half as long while the tunnel queues.
 const SHORTEST_AUDIT: Span = Span::secs(1);
 /// A queue of this length suggests that the segments are too much for the tunnel.
-pub(super) const FULL_QUEUE: Span = Span::millis(100);
+const FULL_QUEUE: Span = Span::millis(100);
 /// An audit covers at least this many bytes, or half as many while the tunnel queues.
 const AUDIT_BYTES: u64 = 6 * MAX_SEGMENT as u64;
 
@@ -79,12 +79,6 @@ impl Budget {
 
     pub fn time_for(&self, now: Time, bytes: usize) -> Span {
         Span::secs(bytes as u64) / self.rate(now)
-    }
-
-    /// Scales up the size of some other control packet by as much as the budget has been lowered. Traffic
-    /// that is limited by that size then slows down as much as the segments do.
-    pub fn weigh(&self, now: Time, bytes: usize) -> usize {
-        (bytes as u64 * MOST / self.rate(now)) as usize
     }
 
     /// When the next segment may be sent.

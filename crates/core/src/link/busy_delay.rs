@@ -8,12 +8,10 @@ use std::collections::VecDeque;
 
 use crate::Span;
 
-/// The largest share of its capacity that a link may carry for this to hold.
-pub(super) const MOST_LOAD: f64 = 0.8;
 /// The number of delays that are kept, which is about twenty seconds of hellos.
 const KEPT: usize = 96;
-/// So many of the shortest are passed over. At [`MOST_LOAD`], as few hellos as this find our queue empty less
-/// than once in ten thousand times.
+/// So many of the shortest are passed over. With a fifth of the line unused, as few hellos as this find our queue
+/// empty less than once in ten thousand times.
 const PASSED_OVER: usize = 5;
 
 #[derive(Clone, Debug, Default)]

@@ -11,12 +11,6 @@ use crate::{Metric, Span, Time};
 /// This is added to every link's cost. Forwarding takes time too, and of two equal paths the one with fewer
 /// hops is the safer.
 const PER_HOP: Span = Span(20);
-/// A penalty of 30 s. It is longer than any real path, so a link that has it is used only if there is no other way.
-pub(crate) const LAST_RESORT: Metric = Metric(30_000_000);
-/// The penalty of a link that works but is avoided, because it keeps failing or has yet to be tested. It too
-/// is longer than any real path. Unlike a full last resort, such a link may take a detour for traffic that is
-/// being lost.
-pub(crate) const SHUNNED: Metric = Metric(LAST_RESORT.0 / 2);
 /// The most that distance, or queueing, adds to a cost. It is above any sane buffer, so that even the slowest
 /// link costs more than a long detour that is faster.
 const MOST_DELAY: Span = Span::secs(4);
@@ -31,23 +25,6 @@ pub(super) const FINER: u64 = 6;
 /// The cost follows the mean of up to this many samples, which take about six seconds.
 const SAMPLES: u64 = 32;
 
-impl Metric {
-    /// Returns the metric without any penalties for last resorts or shunned links, and whether it had some.
-    pub fn without_last_resorts(self) -> (Self, bool) {
-        if self.is_finite() { (Self(self.0 % SHUNNED.0), self >= SHUNNED) } else { (self, false) }
-    }
-
-    /// Returns the metric without the penalty of one link that is shunned, or on probation after its return.
-    pub fn without_shunning(self) -> Self {
-        if self.is_finite() && self.0 % LAST_RESORT.0 >= SHUNNED.0 { Self(self.0 - SHUNNED.0) } else { self }
-    }
-
-    /// The metric without any [`LAST_RESORT`] or [`SHUNNED`] penalties.
-    pub(crate) fn plain(self) -> Self {
-        self.without_last_resorts().0
-    }
-}
-
 /// The delay that one of our hellos met on its way to the neighbour.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Met {
@@ -61,7 +38,7 @@ pub(crate) struct Met {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Cost {
+pub(crate) struct DelayCost {
     /// The delay that is announced.
     total: Span,
     /// The part of `total` that is distance and not queueing.
@@ -85,7 +62,7 @@ pub(super) fn band(least: Span) -> Span {
     BAND + least / BAND_DIVISOR
 }
 
-impl Cost {
+impl DelayCost {
     pub fn new(now: Time, rtt: Span) -> Self {
         let total = rtt / 2;
         Self {
@@ -182,7 +159,7 @@ mod tests {
     fn changes(seconds: u64, mut delay: impl FnMut(u64) -> u64) -> Vec<(u64, u32)> {
         let first = Span(delay(0) + delay(0));
         let (mut split, mut cost) =
-            (Delay::new(Time(0), first, first.0 as u32 / 2), Cost::new(Time(0), first));
+            (Delay::new(Time(0), first, first.0 as u32 / 2), DelayCost::new(Time(0), first));
         let mut costs: Vec<_> = (1..seconds * 5)
             .map(|step| {
                 let (now, out, back) = (Time(step * 200_000), delay(step / 5), delay(step / 5));
@@ -233,7 +210,7 @@ mod tests {
     fn cost_after(spell: u64) -> Metric {
         // The path takes 250 µs, and the hosts add 220 µs outside the spell.
         let delay = |second| 250 + if (20..80).contains(&second) { spell } else { 220 };
-        let mut cost = Cost::new(Time(0), Span(500));
+        let mut cost = DelayCost::new(Time(0), Span(500));
         for step in 1..3000 {
             let (least, delay) = (Span(250), Span(delay(step / 5)));
             cost.sample(Time(step * 200_000), Met { least, delay, jitter: Span(100), most_foreign: delay });
@@ -260,7 +237,7 @@ mod tests {
 
     /// The highest cost that a link of 6 ms has, in ms, while its hellos meet these delays.
     fn highest(delays_ms: &[u64], most_foreign: Span) -> u32 {
-        let (least, mut cost) = (Span::millis(6), Cost::new(Time(0), Span::millis(12)));
+        let (least, mut cost) = (Span::millis(6), DelayCost::new(Time(0), Span::millis(12)));
         let sample = |(step, &ms): (u64, _)| {
             let met = Met { least, delay: Span::millis(ms), jitter: Span::ZERO, most_foreign };
             cost.sample(Time(step * 200_000), met);

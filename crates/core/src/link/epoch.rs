@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
-use super::busy_delay::{self, BusyDelay};
-use super::capacity::{Arrivals, Capacity};
+use super::busy_delay::BusyDelay;
+use super::capacity::{Arrivals, Capacity, Fullness};
 use super::channel::{SegmentReceiver, SegmentSender};
-use super::cost::{Cost, Met, band};
+use super::cost::{DelayCost, Met, band};
 use super::delay::Delay;
-use super::liveness::{HELLO_INTERVAL, Liveness};
+use super::liveness::{HELLO_INTERVAL, Liveness, MOST_PATIENCE};
 use super::rest::Rest;
-use super::sample::{Diagnosis, Mark, Sample, Sampler, Sent};
+use super::sample::{Mark, Sample, Sampler, Sent, USUAL_LENGTH};
 use super::shift::{Setting, Shift, Shifts, Trip};
 use super::slew::Slew;
 use crate::wire::{Echo, Hello};
@@ -35,7 +35,7 @@ pub(crate) struct Epoch {
     pub liveness: Liveness,
     pub rest: Rest,
     pub delay: Delay,
-    pub cost: Cost,
+    pub cost: DelayCost,
     pub(super) slew: Slew,
     busy_delay: BusyDelay,
     shifts: Shifts,
@@ -53,6 +53,10 @@ pub(crate) struct Epoch {
     pub neighbour_drained: bool,
     pub neighbour_delay: Span,
     pub neighbour_saturated: bool,
+    /// The neighbour has promised to send something in every tick.
+    neighbour_beats: bool,
+    /// When the neighbour had last been heard at the last review, if it was due to be heard in every tick.
+    watched: Option<Time>,
     /// Data was sent in the last few tenths of a second.
     pub sending: bool,
     /// Data arrived in the last few tenths of a second. A flood of data can keep out the very hellos that
@@ -66,12 +70,24 @@ pub(crate) struct Epoch {
     echoed: Time,
     sampler: Sampler,
     /// The outbound queue that the last timed hello met. Hellos that feel for a train are left out.
-    pub queue: Span,
+    queue: Span,
     /// The meter's counts of data sent and received, at the last tick.
     counted: Option<(Count, Count)>,
     /// The time and the counts of data sent and received, at the start of the previous load interval and of
     /// the present one. Each interval lasts about as long as the gap between hellos.
     load_marks: [(Time, Count, Count); 2],
+}
+
+/// What the first echo of one of our hellos has shown.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Echoed {
+    pub sample: Option<Sample>,
+    /// The hello's round trip and the queue that it met on its way out, unless its timing is in doubt.
+    timed: Option<(Trip, Span)>,
+    /// When the link was suspended, if it still was when the echo came.
+    pub outage: Option<Time>,
+    pub rtt: Span,
+    pub jitter: Span,
 }
 
 /// Whether the hello left soon after the arrival of the one that it echoes. Only then does it give a round
@@ -99,7 +115,7 @@ impl Epoch {
             liveness: Liveness::new(now),
             rest: Rest::new(now, leads),
             delay: Delay::new(now, rtt, outbound),
-            cost: Cost::new(now, rtt),
+            cost: DelayCost::new(now, rtt),
             slew: Slew::default(),
             busy_delay: BusyDelay::default(),
             shifts: Shifts::new(Trip { at: now, rtt, outbound }),
@@ -114,6 +130,8 @@ impl Epoch {
             neighbour_drained: false,
             neighbour_delay: Span::ZERO,
             neighbour_saturated: false,
+            neighbour_beats: false,
+            watched: None,
             sending: false,
             receiving: false,
             data_rate: 0.0,
@@ -167,26 +185,19 @@ impl Epoch {
         self.departures.push_back((now, capacity.complete(sent)));
     }
 
-    /// Takes the neighbour's hello. If its echo completes a sample, returns that sample and its diagnosis.
-    /// `lateness` is how late this host's timers have lately run.
-    pub fn hear_hello(
-        &mut self,
-        hello: &Hello,
-        now: Time,
-        lateness: Span,
-        capacity: &mut Capacity,
-    ) -> Option<(Sample, Diagnosis)> {
+    /// Takes the neighbour's hello.
+    pub(super) fn hear_hello(&mut self, hello: &Hello, now: Time, capacity: &mut Capacity) -> Option<Echoed> {
         self.liveness.hear_promise(hello.patience, hello.grace);
         self.liveness.is_precaution = !hello.late;
         self.rest.hear_hello(now, hello.patience, is_answer(hello));
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
-        self.neighbour_delay = hello.host_delay;
+        (self.neighbour_delay, self.neighbour_beats) = (hello.host_delay, hello.patience < MOST_PATIENCE);
         // Only the first echo of a hello that we really sent in this epoch is a sample.
         let echoed = hello.echo.and_then(|echo| {
             let index = self.departures.iter().position(|(left, _)| left.0 as u32 == echo.stamp)?;
             Some((self.departures.drain(..=index).next_back()?, echo))
         });
-        // The outage that suspended the link says nothing of its usual delay or its capacity. It is loss like any other.
+        // The outage that suspended the link says nothing of its usual delay .
         let outage = self.liveness.suspended_at();
         self.liveness.hear_whether_heard(now, hello.deaf, echoed.map(|((left, _), _)| left));
         let ((left, sent), echo) = echoed?;
@@ -195,64 +206,61 @@ impl Epoch {
         let trip = round_trip(hello, now).filter(|&(rtt, _)| {
             outage.is_none() && !self.slew.doubts(now, left, held, self.shortest_trip() - rtt)
         });
-        let queue = trip.and_then(|(rtt, outbound)| {
-            let base = self.delay.base();
-            let queue = self.delay.sample(
-                now,
-                rtt,
-                outbound,
-                capacity.may_keep_a_queue(now) || self.neighbour_saturated,
-            );
-            if self.delay.base() > base {
-                capacity.path_is_longer(now);
-            }
-            (!capacity.hear_echo(left, queue)).then_some(queue)
+        let timed = trip.and_then(|(rtt, outbound)| {
+            let is_loaded = capacity.may_keep_a_queue(now) || self.neighbour_saturated;
+            let queue = self.delay.sample(now, rtt, outbound, is_loaded);
+            let is_feeler = capacity.hear_echo(left, queue, self.delay.jitter());
+            (!is_feeler).then_some((Trip { at: now, rtt, outbound }, queue))
         });
-        capacity.trip_jitter = self.delay.jitter();
-        self.queue = queue.unwrap_or(self.queue);
+        self.queue = timed.map_or(self.queue, |(_, queue)| queue);
         let sample = self.sampler.advance(Mark { left, sent, echo, queue: self.queue });
-        let sample = sample.map(|sample| capacity.without_trial_cars(sample));
-        let judged = sample.map(|sample| match () {
-            () if Some(sample.began) >= outage => {
-                (sample, capacity.observe(now, sample, hello.overrun, self.delay.rtt()))
-            }
-            () if hello.overrun || capacity.may_be_full(now) => (sample, Diagnosis::Unknown),
-            () => (sample, Diagnosis::Path),
-        });
-        if let Some((queue, (rtt, outbound))) = queue.zip(trip) {
-            let setting = Setting {
-                jitter: self.delay.jitter(),
-                is_loaded: capacity.may_be_full(now) || self.neighbour_saturated,
-                packets: sample.map(|it| it.all).unwrap_or_default(),
-                usual_loss: capacity.usual_loss(),
-            };
-            self.shift = self.shifts.observe(Trip { at: now, rtt, outbound }, setting).or(self.shift);
-            let (least, delay, jitter) =
-                (self.delay.base() / 2, self.delay.one_way(queue), self.delay.jitter());
-            // News makes hosts run late. So a delay that this host's lateness can explain must not raise the
-            // cost, which would be more news.
-            let delay = if delay < least + lateness { delay.min(least + self.cost.queue()) } else { delay };
-            // On a link that we keep busy, our own traffic queues long before the link is full, so only the delay
-            // that nearly every hello meets is put down to others. Under a light load all of it is, and in between only
-            // the jitter is.
-            if !capacity.is_busy() {
-                self.busy_delay = BusyDelay::default();
-            }
-            let most_foreign = match () {
-                () if capacity.may_be_full(now) => Span::ZERO,
-                () if capacity.is_busy() => {
-                    let has_room = capacity.is_firm_within(busy_delay::MOST_LOAD) && judged.is_some();
-                    let usual = has_room.then(|| self.busy_delay.sample(delay)).flatten();
-                    usual.map_or(Span::ZERO, |usual| usual - least)
-                }
-                () if capacity.is_load_light() => delay,
-                () => jitter * 2,
-            };
-            let met = Met { least, delay, jitter, most_foreign };
-            self.rest.timed(now, self.cost.is_surprised_by(met));
-            self.cost.sample(now, met);
+        Some(Echoed { sample, timed, outage, rtt: self.delay.rtt(), jitter: self.delay.jitter() })
+    }
+
+    /// Lets the cost follow the delay that an echoed hello met, as far as our own load cannot have caused it.
+    /// `usual_loss` needs no queue to explain it, and `lateness` is how late this host's timers have lately run.
+    pub(super) fn follow_delay(
+        &mut self,
+        echoed: Echoed,
+        fullness: Fullness,
+        usual_loss: f64,
+        lateness: Span,
+    ) {
+        let Echoed { sample, timed: Some((trip, queue)), jitter, .. } = echoed else { return };
+        let is_loaded = fullness == Fullness::Full || self.neighbour_saturated;
+        let setting =
+            Setting { jitter, is_loaded, packets: sample.map(|it| it.all).unwrap_or_default(), usual_loss };
+        self.shift = self.shifts.observe(trip, setting).or(self.shift);
+        let (least, delay) = (self.delay.base() / 2, self.delay.one_way(queue));
+        // News makes hosts run late. So a delay that this host's lateness can explain must not raise the
+        // cost, which would be more news.
+        let delay = if delay < least + lateness { delay.min(least + self.cost.queue()) } else { delay };
+        if matches!(fullness, Fullness::Light | Fullness::Moderate) {
+            self.busy_delay = BusyDelay::default();
         }
-        judged
+        let most_foreign = match fullness {
+            Fullness::Light => delay,
+            Fullness::Moderate => jitter * 2,
+            // Our own traffic queues long before the link is full, so only the delay that nearly every hello meets
+            // counts.
+            Fullness::Busy { is_sometimes_idle: true } if sample.is_some() => {
+                self.busy_delay.sample(delay).unwrap_or_default() - least
+            }
+            _ => Span::ZERO,
+        };
+        let met = Met { least, delay, jitter, most_foreign };
+        self.rest.timed(trip.at, self.cost.is_surprised_by(met));
+        self.cost.sample(trip.at, met);
+    }
+
+    /// The length of a silence that has ended since the last call, if the neighbour's beats or answers should have
+    /// broken it. `is_pinged` says that it is being pinged in every tick.
+    pub fn take_silence(&mut self, is_pinged: bool) -> Option<Span> {
+        let heard = self.liveness.last_heard();
+        let is_due = self.neighbour_beats || is_pinged && self.watched.is_some();
+        let before =
+            std::mem::replace(&mut self.watched, (is_due && !self.liveness.is_suspended()).then_some(heard));
+        before.map(|before| heard - before).filter(|&silence| silence >= USUAL_LENGTH)
     }
 
     /// The shortest round trip that jitter explains.

@@ -19,18 +19,19 @@ mod health;
 mod host_delay;
 mod liveness;
 mod observed;
+mod relapses;
 mod rest;
 mod sample;
 mod shift;
-mod shun;
 mod slew;
+mod verdict;
 
+pub(crate) use crate::types::cost::{LAST_RESORT, SHUNNED};
 pub(crate) use allowance::Allowances;
 pub(crate) use capacity::Uplinks;
 pub use capacity::{BULK_SHARE, REHEARSED_FOR, Rehearsed, Shown, UNHINDERED, UplinkId, Usage};
 pub(crate) use channel::Messages;
 pub(crate) use clock::Clock;
-pub(crate) use cost::{LAST_RESORT, SHUNNED};
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::{Asked, Grace};
 pub use health::FAILED;
@@ -38,17 +39,17 @@ pub(crate) use health::{NEARLY_FAILED, hole_penalty, loss_penalty};
 pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 pub use observed::Observed;
+pub(crate) use relapses::LONGEST_SHUN;
 pub(crate) use shift::Shift;
-pub(crate) use shun::LONGEST_SHUN;
 
-use self::capacity::{Capacity, LIGHT};
+use self::capacity::Capacity;
 use self::channel::{SegmentSender, Timing};
 use self::clock::{Exchange, Skew};
-use self::health::Health;
+use self::epoch::Echoed;
+use self::health::{Health, Restraint};
 use self::host_delay::Host;
+use self::relapses::{Fault, Relapses};
 use self::rest::RESTING_PATIENCE;
-use self::sample::Diagnosis;
-use self::shun::Shun;
 use crate::types::rivals::RivalCost;
 use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding, PathSkew};
 use crate::{
@@ -64,22 +65,19 @@ pub(crate) const WAIT_FOR_SIGN_OF_LIFE: Span = Span::secs(3);
 const LONGEST_ROUND_TRIP: Span = Span::millis(800);
 /// A greeting is answered at once, but no sooner than this after our last hello.
 const GREETING_GAP: Span = Span::millis(10);
-/// A neighbour that others have given up gets only this part of the grace. That is still twice the stall that earned it.
+/// A neighbour that others have given up gets only this part of the grace. That is still twice the stall that earned
+/// it.
 const MISSED_GRACE_PART: u64 = 4;
 /// A tunnel is new for this long after it was added, or this node started.
 const NEW_FOR: Span = Span::secs(8);
 /// A new tunnel is not suspended for a silence of up to this part of the time for which it will still be new.
 const NEW_PART: u64 = 4;
-/// A queue that is longer than this shows a buffer whose filling could pass for a failure.
-const DEEP_QUEUE: Span = Span::millis(150);
 /// The samples in which several tunnels meet one outage begin within this time of each other.
 const ONE_OUTAGE: Span = Span::secs(2);
 /// A tunnel with a shorter round trip than this stays inside its site, and shares no underlay with those that leave it.
 const WITHIN_SITE: Span = Span::millis(2);
-/// A line that must be shown to be far faster is asked for this many times what it is known to carry.
-const NEXT_STEP: f64 = 1.25;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Link {
     pub epoch: Option<Epoch>,
     /// The last greeting came from a version that is too old, with which no epoch begins.
@@ -90,14 +88,12 @@ pub(crate) struct Link {
     pub skew: Skew,
     pub observed: Observed,
     new_until: Time,
-    /// About the longest queue that a round trip has met in the last minutes, while the neighbour filled the tunnel.
-    deepest_queue: Span,
     nonce: u64,
     neighbour_nonce: u64,
     echo: Option<Echo>,
     hello_due: Time,
     hello_sent: Time,
-    shun: Shun,
+    relapses: Relapses,
     health: Health,
     host: Host,
     /// When a failure began that the next review is to report.
@@ -175,32 +171,16 @@ impl AsMut<Capacity> for Link {
 impl Link {
     pub fn new(now: Time, nonce: u64, capacity: Option<Rate>, rival: Option<RivalCost>) -> Self {
         Self {
-            epoch: None,
-            is_outdated: false,
             carrier: true,
-            drained: false,
             // The rivals' costs read the tunnel's queue, which a pace would hide.
             capacity: Capacity::new(now, capacity, rival.is_some()),
-            skew: Skew::default(),
-            observed: Observed::default(),
             new_until: now + NEW_FOR,
-            deepest_queue: Span::ZERO,
             nonce,
-            neighbour_nonce: 0,
-            echo: None,
             hello_due: now,
-            hello_sent: Time(0),
-            shun: Shun::default(),
-            health: Health::default(),
-            host: Host::default(),
-            failed_at: None,
-            reviewed: Condition::Sound,
-            may_carry_data: false,
-            restart_until: Time(0),
             down_since: now,
             last_round_trip: LONGEST_ROUND_TRIP,
-            next_sender: SegmentSender::default(),
             rival,
+            ..Self::default()
         }
     }
 
@@ -246,33 +226,29 @@ impl Link {
             std::mem::take(&mut self.next_sender);
         let had_failed = now >= std::mem::take(&mut self.restart_until);
         if had_failed {
-            self.shun.returned(now);
+            self.relapses.recover(now);
         }
-        self.health.begin_epoch(now, self.may_carry_data && had_failed);
+        let is_on_probation = self.may_carry_data && had_failed && !self.health.is_lossy();
+        if is_on_probation {
+            self.relapses.begin_probation(now);
+        }
+        self.health.begin_epoch(is_on_probation);
         // The neighbour drops our segments until a hello of ours has begun the epoch at its end too.
         self.hello_due = self.hello_due.min(now);
         Greeted::EpochBegan
     }
 
     pub fn hear_hello(&mut self, hello: &Hello, arrival: Arrival) {
+        let Some(epoch) = &mut self.epoch else { return };
+        self.echo = Some(epoch.echo(hello, arrival));
+        let echoed = epoch.hear_hello(hello, arrival.at, &mut self.capacity);
+        if let Some(echoed @ Echoed { sample: Some(sample), .. }) = echoed {
+            self.judge(arrival.at, sample, echoed, hello.overrun);
+        }
+        let fullness = self.verdict(arrival.at).fullness;
         if let Some(epoch) = &mut self.epoch {
-            self.echo = Some(epoch.echo(hello, arrival));
-            if let Some((sample, diagnosis)) =
-                epoch.hear_hello(hello, arrival.at, self.host.lateness, &mut self.capacity)
-            {
-                self.observed.lost += sample.data.lost as u64;
-                // What a hole drops is no outage.
-                if diagnosis <= Diagnosis::Pending && self.health.fits().is_none() {
-                    self.shun.observe(arrival.at, &sample, self.health.loses_steadily());
-                }
-                self.shun.heard(arrival.at);
-                let began = self.health.observe(arrival.at, sample, diagnosis);
-                if began.is_some() {
-                    self.health.bar.hear_own_loss(self.capacity.own_loss());
-                }
-                // Loss that began with a rise of the load may be that load's doing. It then counts as no
-                // change of topology.
-                self.failed_at = self.failed_at.max(began.filter(|_| self.capacity.is_load_steady()));
+            if let Some(echoed) = echoed {
+                epoch.follow_delay(echoed, fullness, self.capacity.usual_loss(), self.host.lateness);
                 if self.health.beats_wanted() > 0 {
                     epoch.liveness.beat(arrival.at);
                 }
@@ -282,8 +258,6 @@ impl Link {
             if let Some((rtt, outbound)) = trip {
                 let (base, jitter) = (epoch.delay.base().min(rtt), epoch.delay.jitter());
                 self.observed.hear_round_trip(rtt, base);
-                let queue = if hello.saturated { rtt - base } else { Span::ZERO };
-                self.deepest_queue = queue.max(self.deepest_queue - self.deepest_queue / 1000);
                 if !self.skew.sample(arrival.at, Exchange { outbound, rtt, base, jitter }, hello.clock) {
                     epoch.slew.clocks_were_unsound(arrival.at);
                 }
@@ -306,7 +280,6 @@ impl Link {
         self.may_carry_data |= epoch.has_sent_data();
         self.capacity.end_epoch(now);
         self.skew.end_epoch();
-        self.health.bar.acquit_load();
         let condition = std::mem::take(&mut self.reviewed);
         if reason != DownReason::Ended || condition == Condition::Suspended {
             self.restart_until = Time(0);
@@ -314,7 +287,7 @@ impl Link {
         let is_blameless = reason == DownReason::Paused || now < self.restart_until;
         // If the link was suspended, its failure was counted towards shunning then.
         if epoch.confirmed && !is_blameless && condition != Condition::Suspended {
-            self.shun.failed(now);
+            self.relapses.fail(now, Fault::Outage);
         }
         Some(epoch)
     }
@@ -378,10 +351,7 @@ impl Link {
             let length = meter.datagram_length(id, self.health.shape());
             Padding { tag: epoch.port.outbound, sender: me, number: epoch.padding_sent, length }.encode(out);
             let bytes = out.len() + OUTER_HEADERS;
-            // Heavy loss lowers the budget for long after it has ended, which must not slow the tests that show its end.
-            let is_mending = self.health.is_lossy() && self.health.is_recovering();
-            let weight = if is_mending { bytes } else { epoch.sender.budget.weigh(now, bytes) };
-            self.health.padding_left(now, bytes, weight);
+            self.health.padding_left(now, bytes);
             allowances.troubled.spend(now, bytes);
             epoch.padding_sent = epoch.padding_sent.wrapping_add(1);
             epoch.control_sent += 1;
@@ -463,11 +433,10 @@ impl Link {
         written
     }
 
-    pub fn condition(&self) -> Condition {
+    pub fn condition(&self, now: Time) -> Condition {
         match &self.epoch {
             Some(epoch) if epoch.liveness.is_suspended() => Condition::Suspended,
-            _ if self.health.is_lossy() || self.fits().is_some() => Condition::Lossy,
-            _ => Condition::Sound,
+            _ => self.verdict(now).condition(),
         }
     }
 
@@ -523,10 +492,7 @@ impl Link {
         let leeway = epoch.rest.leeway(epoch.liveness.last_heard(), epoch.delay.rtt());
         // Others have outwaited the neighbour's grace already. A repair would otherwise wait for the latest host.
         let part = if witnesses > 1 { MISSED_GRACE_PART } else { 1 };
-        // Other people's traffic can fill what is left of a deep buffer at once, and nothing arrives meanwhile.
-        let deep = if epoch.neighbour_saturated { self.deepest_queue - DEEP_QUEUE } else { Span::ZERO };
-        let flooded = (deep * 4).min(MOST_PATIENCE);
-        epoch.liveness.excused = flooded.max((self.new_until - now) / NEW_PART);
+        epoch.liveness.excused = (self.new_until - now) / NEW_PART;
         (epoch.liveness.bursts, epoch.liveness.has_witness) =
             (self.health.bursts.allowances(), witnesses > 0);
         let grace = own_grace.max(epoch.liveness.grace_before_suspicion()) / part + leeway;
@@ -535,7 +501,11 @@ impl Link {
             epoch.liveness.beats_owed = epoch.liveness.beats_owed.max(self.health.beats_wanted());
         }
         let alarmed = self.health.is_alarmed() && !epoch.liveness.is_deaf();
-        epoch.liveness.pings_owed = epoch.liveness.pings_owed.max(alarmed.into());
+        let is_watched = self.relapses.awaits_stalls(now);
+        if is_watched {
+            epoch.liveness.beat(now);
+        }
+        epoch.liveness.pings_owed = epoch.liveness.pings_owed.max((alarmed || is_watched).into());
         if alarmed || epoch.liveness.hurries_hello(now, self.hello_sent) || epoch.echoes_are_overdue(now) {
             self.want_hello(now);
         }
@@ -584,43 +554,31 @@ impl Link {
     /// before reading the cost.
     pub fn review(&mut self, now: Time, host: Host) -> Option<Review> {
         self.host = host;
-        let shift = self.epoch.as_mut()?.shift.take();
-        let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
-        self.capacity.slow = epoch.sender.budget.seems_slow(now);
-        self.capacity.has_hole = self.health.fits().is_some();
-        if let Some((load, long_enough)) = self.health.bar.doubted_load() {
-            let is_new = !std::mem::replace(&mut self.health.bar.is_tested, true);
-            if self.capacity.carries(now, load, long_enough, is_new) {
-                self.health.bar.acquit_load();
-            }
+        let shift = self
+            .epoch
+            .as_mut()?
+            .shift
+            .take()
+            .or(self.capacity.take_policer().map(|since| Shift { since, is_shorter: false }));
+        if let Some(length) = self.epoch.as_mut()?.take_silence(self.relapses.awaits_stalls(now)) {
+            self.judge_silence(now, length);
         }
-        let returns = self.health.bar.blames_load() && !self.health.is_lossy();
-        let is_new = !std::mem::replace(&mut self.capacity.failed_under_load, returns);
-        if returns && is_new && self.health.bar.passed.is_some() && self.capacity.limit().is_none() {
-            // Only what got through then may come back, until a test shows that more fits.
-            self.capacity.assume_limit(now, self.health.bar.passed);
-        }
-        self.capacity.failed = self.health.has_failed();
-        self.health.is_paced = self.capacity.paced_at().is_some();
-        // On a very slow tunnel, the tests of its loss would fill the queue and so cause the loss that keeps them going.
-        let is_choked = epoch.queue >= budget::FULL_QUEUE && epoch.data_rate < budget::LIGHT_DATA;
-        // Heavy loss also makes a tunnel seem slow, and for long after it has ended.
-        let is_slow = self.capacity.slow && !self.health.is_recovering();
-        self.health.is_full = self.capacity.is_holding_back() || is_slow || is_choked;
-        (self.health.is_unechoed, self.health.noise) = (epoch.is_unechoed(now), epoch.delay.jitter() * 2);
-        self.health.ration.line_rate = self.capacity.line_rate();
-        self.capacity.burst = self.health.bursts.excuse();
-        self.capacity.has_lost_before = self.health.bursts.are_possible(now);
+        let (epoch, condition) = (self.epoch.as_ref()?, self.condition(now));
+        self.health.restrain_tests(match () {
+            () if epoch.is_unechoed(now) => Restraint::Unechoed,
+            () if self.capacity.is_holding_back() => Restraint::Full,
+            () => Restraint::None,
+        });
         let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
             (false, true) => {
-                self.shun.failed(now);
+                self.relapses.fail(now, Fault::Outage);
                 // The failure is dated early. If it was the neighbour that noticed it, the neighbour may
                 // first have waited for its grace.
                 Some(epoch.liveness.last_heard().min(Time(now.0.saturating_sub(epoch.liveness.grace.0))))
             }
             (true, false) => {
-                self.shun.returned(now);
+                self.relapses.recover(now);
                 Some(now)
             }
             _ => None,
@@ -653,15 +611,13 @@ impl Link {
 
     /// The link's cost before any skew or surcharge, as if its two directions were equally long.
     fn steady_cost(&self, epoch: &Epoch, now: Time) -> Metric {
-        let avoidance = match () {
-            () if self.drained || epoch.neighbour_drained => LAST_RESORT,
-            () if self.shun.remaining(now) > Span::ZERO || self.health.is_on_probation(now) => SHUNNED,
-            () => Metric::ZERO,
+        let (distance, verdict) = (epoch.cost.half_trip(), self.verdict(now));
+        let avoidance = if self.drained || epoch.neighbour_drained {
+            LAST_RESORT
+        } else {
+            verdict.relapse_price(distance)
         };
-        epoch.cost.total()
-            + (self.host.charge + self.shun.price(now, epoch.cost.half_trip())).into()
-            + self.health.penalty(epoch.cost.half_trip())
-            + avoidance
+        epoch.cost.total() + self.host.charge.into() + verdict.loss_price(distance) + avoidance
     }
 
     pub fn cost(&mut self, now: Time) -> Metric {
@@ -679,8 +635,8 @@ impl Link {
     }
 
     /// What the link's loss adds to its cost, short of making it a last resort.
-    pub fn loss_price(&self) -> Metric {
-        let penalty = self.epoch.as_ref().map(|epoch| self.health.penalty(epoch.cost.half_trip()));
+    pub fn loss_price(&self, now: Time) -> Metric {
+        let penalty = self.epoch.as_ref().map(|epoch| self.verdict(now).loss_price(epoch.cost.half_trip()));
         penalty.filter(|&it| it < SHUNNED).unwrap_or_default()
     }
 
@@ -689,26 +645,19 @@ impl Link {
         self.wary(now, self.capacity.usage(now))
     }
 
-    /// Lowers the room of a link that has failed. It is `None` outside an epoch.
+    /// Leaves a flooded link no room beyond a limit that traffic has met. It is `None` outside an epoch.
     fn wary(&self, now: Time, usage: Usage) -> Option<Usage> {
         let is_unechoed = self.epoch.as_ref()?.is_unechoed(now);
-        // An overload by other people looks just like loss, so a tunnel that loses much has room only for a
-        // light load.
-        let light = self.health.has_failed().then(|| usage.room().min(usage.line_rate / LIGHT));
-        Some(Usage { left: light.or(usage.left), left_for_copies: usage.left, is_unechoed, ..usage })
+        let is_closed = self.verdict(now).is_flooded && self.capacity.limit().is_none();
+        Some(Usage { left: if is_closed { Some(0.0) } else { usage.left }, is_unechoed, ..usage })
     }
 
     /// Asks whether the link could carry a total of `rate`. This is cheap to repeat, because a measurement
     /// starts only if one is due.
     pub fn measure(&mut self, now: Time, rate: Rate) {
-        if self.capacity.is_flooded() {
-            return;
+        if !self.verdict(now).is_flooded {
+            self.capacity.measure(now, rate);
         }
-        // A tunnel that has failed has room only for a light load, so its line must be shown to be that much faster.
-        // That is done step by step, as the line may be narrow.
-        let usage = self.capacity.usage(now);
-        let is_wary = self.health.has_failed() && !usage.measured && usage.line_rate < LIGHT * rate;
-        self.capacity.measure(now, if is_wary { rate.max(NEXT_STEP * usage.line_rate) } else { rate });
     }
 
     pub fn view(&self, now: Time) -> LinkView {
@@ -723,15 +672,16 @@ impl Link {
                 .map(|skew| Directions { out: distance.skewed(skew), back: distance.skewed(-skew) }),
             price: epoch.map_or(Metric::ZERO, |epoch| self.steady_cost(epoch, now) - distance),
             queue: epoch.map_or(Span::ZERO, |epoch| epoch.delay.queue()),
-            condition: self.condition(),
+            condition: self.condition(now),
             loss: self.health.measured_loss(),
             neighbour_delay: epoch.map_or(Span::ZERO, |epoch| epoch.neighbour_delay),
             load: self.capacity.usage(now).offered,
             pace: self.capacity.paced_at(),
             capacity: self.capacity.limit(),
-            capacity_to_keep: self.capacity.limit_to_keep(),
+
             host_capacity: self.capacity.host_limit(now),
-            shunned_for: self.shun.remaining(now),
+            shunned_for: self.relapses.shunned_for(now),
+            relapsing_for: self.relapses.avoided_for(now),
             drained: self.drained || epoch.is_some_and(|epoch| epoch.neighbour_drained),
         }
     }

@@ -36,7 +36,7 @@ pub(crate) fn is_longer(length: Metric, times: f64, shortest: Metric) -> bool {
 
 /// The length that a path must be under, to have no more last resorts than a path of this `length` has.
 pub(crate) fn last_resort_limit(length: Metric) -> Metric {
-    Metric(length.0 - length.0 % LAST_RESORT.0) + LAST_RESORT
+    Metric(length.cost().tier.last_resorts * LAST_RESORT.0) + LAST_RESORT
 }
 
 /// Nodes are indexed by their ids. Tunnels that have failed are left out.

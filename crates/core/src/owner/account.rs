@@ -168,21 +168,12 @@ impl Account {
 
     /// Fills in `hop` with the queue's figures as a newcomer would find them, with all grants counted as load.
     pub fn describe(&self, hop: Hop) -> Hop {
-        self.describe_by(self.usage, hop)
-    }
-
-    /// The same as copies find them, whose originals pass the queue.
-    pub fn describe_beside_originals(&self, hop: Hop) -> Hop {
-        self.describe_by(Usage { left: self.usage.left_for_copies, ..self.usage }, hop)
-    }
-
-    fn describe_by(&self, usage: Usage, hop: Hop) -> Hop {
         let firm = self.grants.highest(self.firm) + self.noise + self.headroom();
-        let Usage { capacity, left, measured, .. } = usage;
+        let Usage { capacity, left, measured, .. } = self.usage;
         Hop {
             // If less than the capacity may be granted, the report gives the lower figure, to keep newcomers
             // out. But it stays high enough that the flows already there do not take it for an overflow.
-            capacity: usage.room().max(firm / BRIM).min(capacity),
+            capacity: self.usage.room().max(firm / BRIM).min(capacity),
             measured: measured || left.is_some(),
             firm,
             bulk: self.bulk,

@@ -58,8 +58,6 @@ struct Watchers {
 enum Newcomer {
     Originals,
     Copies,
-    /// The link carries the originals of these copies already.
-    CopiesBesideOriginals,
 }
 
 #[derive(Clone, Default)]
@@ -95,10 +93,7 @@ impl Owner {
             (hop.to, (hop.cost, hop.fits)) = (port.neighbour, node.vector.cost_if_fitting(link));
         }
         let describe = |queue, account: &Account| {
-            let hop = match kind {
-                Newcomer::CopiesBesideOriginals => account.describe_beside_originals(hop),
-                _ => account.describe(hop),
-            };
+            let hop = account.describe(hop);
             let repair = if kind != Newcomer::Originals {
                 account.repair_with_grants(repair_rate(node, queue))
             } else {

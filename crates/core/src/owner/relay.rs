@@ -144,9 +144,6 @@ impl Owner {
             return self.wait(latest, link, probe);
         }
         let kind = match claim.elasticity {
-            Elasticity::Repair if carries(node, link, probe.ingress, probe.dest) => {
-                Newcomer::CopiesBesideOriginals
-            }
             Elasticity::Repair => Newcomer::Copies,
             _ => Newcomer::Originals,
         };

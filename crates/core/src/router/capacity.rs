@@ -71,8 +71,7 @@ impl Router {
                     limit
                 }
             };
-            link.capacity.bulk_limit = bulk_limit.map(share);
-            let pace = link.capacity.pace(now, || meter.queued(id));
+            let pace = link.capacity.pace(now, bulk_limit.map(share), || meter.queued(id));
             active |= link.capacity.is_active(now);
             self.vector.table_version += u64::from(self.vector.table.set_pace(id, pace));
             self.report_train(now, id, now);
@@ -89,8 +88,7 @@ impl Router {
 
     fn report_train(&mut self, now: Time, id: LinkId, passed_by: Time) {
         if let Some(Link { epoch: Some(epoch), capacity, .. }) = self.link_mut(id)
-            && let Some(reach) =
-                epoch.arriving_train.report(passed_by, capacity.jitter().max(capacity.trip_jitter * 2))
+            && let Some(reach) = epoch.arriving_train.report(passed_by, capacity.jitter())
         {
             self.vector.post(now, id, Message::TrainReport(reach));
         }

@@ -206,7 +206,7 @@ impl Router {
     /// Replaces what is known of a link's capacity with a hint from the configuration, or with nothing.
     pub fn set_capacity(&mut self, now: Time, id: LinkId, capacity: Option<Rate>) {
         if let Some(link) = self.link_mut(id) {
-            link.capacity.assume_limit(now, capacity);
+            link.capacity.declare(now, capacity);
         }
     }
 
@@ -463,7 +463,7 @@ impl Router {
                 self.vector.law.cost = Some(|| Box::new(crate::types::sabotage::HopCount));
                 self.sabotage(crate::Sabotage::Shedding);
             }
-            crate::Sabotage::Shifts => self.vector.ignore_shifts = true,
+
             crate::Sabotage::Shedding => self.vector.law.detours = false,
         }
     }

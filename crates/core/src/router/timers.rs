@@ -230,10 +230,7 @@ impl Router {
         if let Some(since) = review.changed_at {
             self.vector.open_window(since, id);
         }
-        let shift = review.shift;
-        #[cfg(feature = "sabotage")]
-        let shift = shift.filter(|_| !self.vector.ignore_shifts);
-        if let Some(shift) = shift {
+        if let Some(shift) = review.shift {
             self.vector.note_shift(now, id, shift);
             self.scratch.lengthened.extend((!shift.is_shorter).then_some((id, shift.since)));
         }

@@ -1,6 +1,7 @@
 //! The units, and all that the core and its caller hand each other. Nothing here depends on the rest of the core.
 
 pub mod blocks;
+pub mod cost;
 pub mod event;
 pub mod histogram;
 pub mod label;

@@ -13,8 +13,6 @@ pub enum Sabotage {
     Requests,
     /// Costs that follow delay. Without them every link costs the same, and there are no detours either.
     Delay,
-    /// Telling a tunnel's new length from a queue. Without it, no change of delay lifts a hold.
-    Shifts,
     /// Taking part of the traffic off a full link.
     Shedding,
 }

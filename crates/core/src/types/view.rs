@@ -32,12 +32,12 @@ pub struct LinkView {
     /// The link's capacity. It is known only once the link has been full, or from the configuration or the
     /// state file.
     pub capacity: Option<Rate>,
-    /// What the next run is to start from. A capacity that only one train has refuted still counts here.
-    pub capacity_to_keep: Option<Rate>,
     /// What the host at the far end has time for, if it has lately been sent more than that.
     pub host_capacity: Option<Rate>,
     /// How much longer the link is a last resort because it kept failing.
     pub shunned_for: Span,
+    /// How much longer the link is avoided in any way because it kept dropping, stalling or failing.
+    pub relapsing_for: Span,
     pub drained: bool,
 }
 

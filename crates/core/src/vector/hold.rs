@@ -1,10 +1,10 @@
 //! Decides when a route may change.
 //!
-//! A route that changes for a mere gain starts its *hold*, and may not change again for a minute. A route whose next hop
-//! is gone is repaired whatever its hold. Any other change within the hold needs an [`Excuse`].
+//! A route that changes for a mere gain starts its *hold*, and may not change again for a minute. A route whose next
+//! hop is gone is repaired whatever its hold. Any other change within the hold needs an [`Excuse`].
 //!
-//! The hold's timer binds the destination's detours too. The further excuses that flows have for leaving an overflow
-//! are in `ingress/route/hold.rs`.
+//! The hold binds the route's flows too, although they may be on detours. An ingress asks for their [`Freedom`], and
+//! calls [`Vector::begin_move`] before it moves any. Flows that a failed path drops leave it whatever their hold.
 
 use super::Vector;
 use super::dest::{Dest, bit};
@@ -17,28 +17,134 @@ use crate::{LinkId, Metric, NodeId, Span, Time};
 /// The length of a settling window: how long after a change of topology routes may change in spite of their
 /// holds. Noticing the change may itself take two seconds, and the network must be steady after ten.
 pub(crate) const SETTLING: Span = Span::millis(7500);
-/// A route takes up no invitation that has less than this left to run. News of a change of topology has
-/// spread by then, so a gain that shows so late has some other cause.
+/// A route takes up no invitation that has less than this left to run, and no flow moves for a second time so late in
+/// a window. News of a change of topology has spread by then, so a gain that shows so late has some other cause.
 const STALE: Span = Span::secs(2);
 /// A flow may return to a path in two steps, by a relay's change and then by ours. Steps within this time are one
-/// move, so a return that can wait does so for this much beyond the hold.
+/// move, so a return that can wait does so for this much beyond the hold. A move also takes up to this long.
 const ONE_MOVE: Span = Span::secs(1);
 
-/// Why a route may take another next hop although it is on hold.
+/// Why a route may take another next hop, or its flows another path, although it is on hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Excuse {
-    /// A tunnel or a node on its path has just come, gone or failed, which opens a *settling window*. Or one has come on a
-    /// better path, which *invites* the route there. The route may change at once, and that ends its hold.
+    /// A tunnel or a node on its path has just come, gone or failed, which opens a *settling window*. Or one has come
+    /// on a better path, which *invites* the route there. The route may change at once, and that ends its hold.
     Topology,
     /// Its path has a hole or loses over half, and another does not. The change starts a new hold.
     Dark,
-    /// A tunnel on its path has just become longer, or one on a far better path shorter. The old path still works, so the
-    /// route asks for room as usual. The change starts a hold that no other shift lifts. So however many tunnels swing,
-    /// a route changes at most twice a minute.
+    /// A tunnel on its path has just become longer or shown a policer, or one on a far better path has become
+    /// shorter. The old path still works, so the route asks for room as usual. The change starts a hold that no other
+    /// shift lifts. So however many tunnels swing, a route changes at most twice a minute.
     Shift,
+    /// Flows are in an overflow after a change of topology that has not moved the next hop, or after a move that
+    /// asked for no room. They may leave it, which starts a new hold.
+    Displaced,
+    /// The route's own new flows have made a tunnel overflow. Those that have not moved within the hold may leave it,
+    /// which starts a new hold.
+    Growth,
+}
+
+/// Why an ingress is about to move flows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Motive {
+    /// Another path is better. Such a move can wait, so it never breaks a hold.
+    Gain,
+    /// Their tunnel is full. `is_own_doing` says that the route's new flows, or a tunnel's return, call for the move.
+    Overflow { is_own_doing: bool },
+}
+
+/// What an ingress knows of a route's hold beyond what the vector does.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct FlowHold {
+    /// The end of the settling windows that the tunnels on the flows' paths have reported.
+    pub reported_until: Time,
+    /// The end of the hold of flows that are all on detours. A repair of the next hop ends the vector's hold, but has
+    /// not moved those flows, and so must not free them.
+    pub held_until: Time,
+}
+
+/// How far the hold leaves a route's flows free, at one moment. Each span is what is left of a window or a hold.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Freedom {
+    /// The settling window of the vector's path, if flows have used that path since it opened.
+    settling: Span,
+    /// The same, or the window after a change of the next hop that asked for no room.
+    on_vector: Span,
+    reported: Span,
+    pub hold_left: Span,
+    is_lifted: bool,
+}
+
+impl Freedom {
+    /// For how much longer the flows may leave an overflow, and correct that move.
+    pub fn excused_for(&self) -> Span {
+        self.on_vector.max(self.reported)
+    }
+
+    /// Whether the flows must stay on a tunnel that is full.
+    pub fn is_held(&self, is_overflowing: bool) -> bool {
+        self.hold_left > Span::ZERO
+            && if is_overflowing { self.excused_for() } else { self.on_vector } == Span::ZERO
+    }
+
+    /// Whether a change of topology has the routes settling, so that a flow may even go back to a path that it has
+    /// left.
+    pub fn is_settling(&self) -> bool {
+        self.excused_for() > STALE
+    }
+
+    /// Whether a flow that has moved within the hold may move again.
+    pub fn may_move_again(&self) -> bool {
+        self.is_settling() || self.is_lifted
+    }
+
+    fn excuse(&self, motive: Motive) -> Option<Excuse> {
+        match motive {
+            // Lost traffic was placed in haste, and putting that right takes several steps. So they start no hold.
+            Motive::Gain if self.settling > ONE_MOVE && self.hold_left == Span::ZERO => {
+                Some(Excuse::Topology)
+            }
+            Motive::Overflow { .. } if self.settling > Span::ZERO => Some(Excuse::Topology),
+            Motive::Overflow { .. } if self.excused_for() > Span::ZERO => Some(Excuse::Displaced),
+            Motive::Overflow { is_own_doing: true } => Some(Excuse::Growth),
+            _ => self.is_lifted.then_some(Excuse::Shift),
+        }
+    }
+}
+
+/// Whether a change of topology whose window ends at `until` bears on flows that last `used` its path then.
+pub(crate) fn bears(used: Time, until: Time) -> bool {
+    used + SETTLING >= until
 }
 
 impl Vector {
+    /// The freedom of the flows to `dest`, which last `used` the vector's path then.
+    pub fn freedom(&self, now: Time, dest: NodeId, flows: FlowHold, used: Time) -> Freedom {
+        let borne = |window: Span| if bears(used, now + window) { window } else { Span::ZERO };
+        let is_lifted = self.is_lifted(now, dest);
+        Freedom {
+            settling: borne(self.window(now, dest)),
+            on_vector: borne(self.spill_window(now, dest)),
+            reported: flows.reported_until - now,
+            hold_left: if is_lifted {
+                Span::ZERO
+            } else {
+                self.hold_left(now, dest).max(flows.held_until - now)
+            },
+            is_lifted,
+        }
+    }
+
+    /// Starts or ends the hold for a move of flows to `dest`. Returns false if the hold forbids the move.
+    pub fn begin_move(&mut self, now: Time, dest: NodeId, freedom: Freedom, motive: Motive) -> bool {
+        match freedom.excuse(motive) {
+            Some(Excuse::Topology) => self.end_hold(dest),
+            None if freedom.hold_left > Span::ZERO => return false,
+            _ => self.restart_hold(now, dest),
+        }
+        true
+    }
+
     pub(super) fn excuse(&self, now: Time, slot: Slot) -> Option<Excuse> {
         match () {
             () if self.is_settling(now, slot) => Some(Excuse::Topology),
@@ -154,16 +260,6 @@ impl Vector {
         if let Some(slot) = self.way(dest) {
             self.forgone.entry(slot).and_modify(|it| *it = metric.min(*it)).or_insert(metric);
         }
-    }
-
-    /// Starts the route's hold, unless one is running. Returns whether it did, and so whether the route may
-    /// make an optional change.
-    pub fn begin_hold(&mut self, now: Time, dest: NodeId) -> bool {
-        let free = self.hold_left(now, dest) == Span::ZERO;
-        if free {
-            self.restart_hold(now, dest);
-        }
-        free
     }
 
     /// Starts a whole hold from now, even if one is running.

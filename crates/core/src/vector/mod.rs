@@ -35,7 +35,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 pub(crate) use self::message_queue::MessageQueue;
 pub(crate) use doubt::DOUBTED_FOR;
 pub(crate) use groups::{FAR, is_short};
-pub(crate) use hold::SETTLING;
+pub(crate) use hold::{FlowHold, Freedom, Motive, SETTLING, bears};
 pub(crate) use lanes::Lane;
 pub(crate) use outbox::Urgency;
 
@@ -162,8 +162,6 @@ pub(crate) struct Vector {
     #[cfg(feature = "sabotage")]
     pub never_ask: bool,
     #[cfg(feature = "sabotage")]
-    pub ignore_shifts: bool,
-    #[cfg(feature = "sabotage")]
     pub follow_hastily: bool,
 }
 
@@ -214,8 +212,6 @@ impl Vector {
             ignore_feasibility: false,
             #[cfg(feature = "sabotage")]
             never_ask: false,
-            #[cfg(feature = "sabotage")]
-            ignore_shifts: false,
             #[cfg(feature = "sabotage")]
             follow_hastily: false,
         }

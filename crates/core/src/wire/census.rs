@@ -117,6 +117,8 @@ pub struct TunnelReading {
     pub condition: Condition,
     pub drained: bool,
     pub shunned: bool,
+    /// The tunnel is avoided, because it kept dropping, stalling or failing.
+    pub relapsing: bool,
     /// The tunnel, or the uplink that it shares, has no room left to grant.
     pub full: bool,
     pub distance: Metric,
@@ -226,7 +228,7 @@ impl TunnelFacts {
                 put_rate(out, it.load);
                 put_rate(out, it.capacity);
                 it.uplink.iter().for_each(|link| out.varint(link.0));
-                put_flags(out, [it.out.is_some(), it.parallel.is_some(), it.found]);
+                put_flags(out, [it.out.is_some(), it.parallel.is_some(), it.found, it.relapsing]);
                 it.out.iter().for_each(|metric| out.varint(metric.0));
                 if let Some(Parallel { peer, key }) = it.parallel.as_deref() {
                     put_name(out, peer);
@@ -267,10 +269,16 @@ impl TunnelFacts {
 impl TunnelReading {
     /// The fields that follow the second byte of flags.
     fn decode_rest(body: &mut Reader<'_>) -> Decoded<Self> {
-        let [skewed, among_several, found] = flags(body)?;
+        let [skewed, among_several, found, relapsing] = flags(body)?;
         let out = skewed.then(|| body.varint().map(Metric)).transpose()?;
         let parallel = || Ok(Parallel { peer: name(body)?, key: u16::from_be_bytes(body.array()?) }.into());
-        Ok(Self { out, found, parallel: among_several.then(parallel).transpose()?, ..Self::default() })
+        Ok(Self {
+            out,
+            found,
+            relapsing,
+            parallel: among_several.then(parallel).transpose()?,
+            ..Self::default()
+        })
     }
 }
 

@@ -366,6 +366,7 @@ impl Dice {
             condition: [Condition::Sound, Condition::Lossy, Condition::Suspended][it.below(3) as usize],
             drained: it.flag(),
             shunned: it.flag(),
+            relapsing: it.flag(),
             full: it.flag(),
             distance: Metric(it.u32()),
             queue: Span(10) * it.u32().into(),

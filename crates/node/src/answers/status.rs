@@ -233,6 +233,7 @@ impl View<'_> {
             pace_drops: meter.backlog.totals().dropped.packets,
             priority_drops: meter.backlog.priority_drops(),
             shunned_for_s: view.shunned_for.as_secs(),
+            relapsing_for_s: view.relapsing_for.as_secs(),
             drained: view.drained,
             drained_here: peer.drained,
             found: self.peers.found_end(link).is_some(),

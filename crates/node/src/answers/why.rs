@@ -327,13 +327,14 @@ impl View<'_> {
 
     fn alternative(&self, now: Time, dest: NodeId, candidate: &CandidateView) -> Option<Alternative> {
         let neighbour = self.cx.router.table().port(candidate.link)?.neighbour;
-        let relay_delay = self.cx.router.link_view(now, candidate.link).neighbour_delay;
+        let view = self.cx.router.link_view(now, candidate.link);
         Some(Alternative {
             interface: self.peers.get(candidate.link).name.clone(),
             neighbour_id: neighbour.0,
             neighbour_name: self.cx.name(neighbour),
             metric_ms: millis(candidate.metric),
-            relay_delay_ms: if neighbour == dest { 0.0 } else { relay_delay.as_secs() * 1e3 },
+            relay_delay_ms: if neighbour == dest { 0.0 } else { view.neighbour_delay.as_secs() * 1e3 },
+            relapsing_for_s: view.relapsing_for.as_secs(),
             last_resort: candidate.metric.without_last_resorts().1,
             standing: candidate.standing,
         })

@@ -21,7 +21,7 @@ impl Peers {
     /// Updates the peers' section of the state. A configured bandwidth was not learned, and must not outlive its line.
     pub fn remember(&mut self, cx: &mut Context, now: Time) {
         self.saved.capacity_mbit = self.by_name(|link, peer| {
-            Some(cx.router.link_view(now, link).capacity_to_keep.filter(|_| peer.bandwidth.is_none())? / MBIT)
+            Some(cx.router.link_view(now, link).capacity.filter(|_| peer.bandwidth.is_none())? / MBIT)
         });
         self.saved.paths = self.by_name(|_, peer| {
             let Path { remote, local, socket, .. } = peer.dialer()?.locator.path()?;

@@ -64,3 +64,23 @@ fn why_says_that_the_tenants_refuse_an_address_only_if_no_sender_here_may_reach_
     let is_refused = |address| network.why(1, address).unwrap().forbidden.is_some();
     assert_eq!(["10.4.0.1", "10.5.0.1"].map(is_refused), [false, true]);
 }
+
+#[test]
+fn a_relay_that_keeps_stalling_is_left_and_named() {
+    let mut network = Network::new(4, &[]);
+    network.plug_delayed(&[(1, 2, 5), (2, 3, 5), (1, 4, 5), (4, 3, 6)]);
+    network.start_all();
+    network.until_way_is(1, 2, 3);
+    network.load(1, 3, "10.9.0.3", 1, 2.0);
+    for _ in 0..6 {
+        network.run_for(Span::secs(3));
+        network.stall(2, Span::millis(180));
+    }
+    let why = network.why(1, "10.9.0.3").unwrap();
+    let named: Vec<_> = why.alternatives.iter().filter(|it| it.relapsing_for_s > 0.0).collect();
+    assert!(matches!(named[..], [relay] if relay.neighbour_id == 2), "{why:?}");
+    let tunnels = map(&mut network, 4).tunnels;
+    let named: Vec<_> = tunnels.iter().filter(|it| it.relapsing).map(|it| it.far_end()).collect();
+    assert!(!named.is_empty() && named.iter().all(|name| name == "node2"), "{named:?}");
+    network.until_way_is(1, 4, 3);
+}

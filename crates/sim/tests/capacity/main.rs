@@ -1,8 +1,8 @@
 //! Two routers, packet by packet: what do they take their tunnels' capacities to be?
 
-mod belief;
 mod evidence;
 mod host;
+mod limits;
 mod narrow;
 mod noise;
 mod rig;

@@ -498,7 +498,6 @@ fn traffic_stays_off_a_tunnel_that_drops_its_data_every_other_second() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a spell of loss passes for a policer")]
 fn a_spell_of_loss_that_ends_as_heavy_traffic_leaves_is_not_taken_for_a_policer() {
     let is_avoided = |mbit| {
         (0..8).any(|seed| {
@@ -508,7 +507,7 @@ fn a_spell_of_loss_that_ends_as_heavy_traffic_leaves_is_not_taken_for_a_policer(
         })
     };
     assert!(!is_avoided(2.0));
-    assert!(!is_avoided(60.0), "known issue: a spell of loss passes for a policer");
+    assert!(!is_avoided(60.0), "a spell of loss passes for a policer");
 }
 
 #[test]

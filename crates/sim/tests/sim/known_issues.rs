@@ -252,7 +252,6 @@ fn no_flow_stays_on_a_tunnel_that_loses_just_over_half_beside_a_way_that_is_hard
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new policer bars its tunnel")]
 fn what_fits_stays_on_a_new_policer_if_the_way_round_is_too_narrow_for_all() {
     let network = |is_policed| {
         let tunnels = json!([tunnel("a", "z", 8), sized("a", "b", 8, 27), tunnel("b", "z", 8)]);
@@ -260,7 +259,7 @@ fn what_fits_stays_on_a_new_policer_if_the_way_round_is_too_narrow_for_all() {
             json!({"at_s": 20, "do": "set", "a": "a", "b": "z", "rate_mbit": 10, "policed": is_policed});
         scenario(70, tunnels, crowd(30, 0.0), json!([narrows]))
     };
-    assert!(!is_caused(network, is_stuck), "known issue: a new policer bars its tunnel");
+    assert!(!is_caused(network, is_stuck), "a new policer bars its tunnel");
 }
 
 #[test]
@@ -278,7 +277,6 @@ fn bulk_leaves_a_policer_that_a_steady_sender_nearly_fills() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a refilled bucket passes for room")]
 fn no_flow_returns_to_a_policer_whose_bucket_outlasts_a_test() {
     let returns = |(deep_ms, flows)| {
         let network = |is_deep| {
@@ -293,11 +291,7 @@ fn no_flow_returns_to_a_policer_whose_bucket_outlasts_a_test() {
         };
         is_caused(network, |report| report.last_minute.loss > 0.001)
     };
-    assert_eq!(
-        [(10_000, 42), (4000, 21)].map(returns),
-        [false; 2],
-        "known issue: a refilled bucket passes for room"
-    );
+    assert_eq!([(10_000, 42), (4000, 21)].map(returns), [false; 2], "a refilled bucket passes for room");
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! A flow that has just moved must not be put back on the path that it left.
 
-use neap_core::{Router, Sabotage};
 use neap_scenario::Scenario;
 use neap_sim::{Options, Trace, simulate};
 use rayon::prelude::*;
@@ -11,34 +10,40 @@ use crate::{flow, scenario, tunnel};
 
 /// The times of the lines of one draw's trace that have all these words.
 pub fn times_of(scenario: &Scenario, seed: u64, words: [&str; 2]) -> Vec<f64> {
-    times_with(scenario, Options { seed: Some(seed), ..Options::default() }, words)
-}
-
-/// The same if every change of delay is taken for a queue, and so lifts no hold.
-fn times_among_queues(scenario: &Scenario, seed: u64, words: [&str; 2]) -> Vec<f64> {
-    let prepare = |router: &mut Router| router.sabotage(Sabotage::Shifts);
-    times_with(scenario, Options { seed: Some(seed), prepare: Some(&prepare), ..Options::default() }, words)
-}
-
-fn times_with(scenario: &Scenario, options: Options, words: [&str; 2]) -> Vec<f64> {
     let mut log = Vec::new();
     let trace = Some(Trace::new(&mut log, Vec::new()));
-    simulate(scenario, Options { trace, ..options }, |_| {});
+    simulate(scenario, Options { seed: Some(seed), trace, ..Options::default() }, |_| {});
     let log = String::from_utf8(log).unwrap();
     let lines = log.lines().filter(|line| words.iter().all(|word| line.contains(word)));
     lines.filter_map(|line| line.split(' ').next()?.parse().ok()).collect()
+}
+
+/// Other people's traffic keeps a queue of so many ms each way on the tunnel from this node to `z`, from that time on. A
+/// longer path would lift the holds, and a queue does not. It fills in a second, and then loses next to nothing.
+fn queues(changes: &[(f64, &str, u32)]) -> Vec<Value> {
+    let set = |at_s: f64, ends: [&str; 2], cross_mbit: f64, ms: u32| json!({"at_s": at_s, "do": "set", "a": ends[0], "b": ends[1], "cross_mbit": cross_mbit, "buffer_ms": ms.max(1)});
+    let events = changes.iter().flat_map(|&(at_s, from, ms)| {
+        let loads = if ms == 0 { [0.0; 2] } else { [100.0 + f64::from(ms) / 10.0, 100.1] };
+        [[from, "z"], ["z", from]]
+            .into_iter()
+            .flat_map(move |ends| [set(at_s, ends, loads[0], ms), set(at_s + 1.0, ends, loads[1], ms)])
+    });
+    events.collect()
+}
+
+fn thin_flow() -> Value {
+    json!([{"from": "a", "to": "z", "rate_mbit": 0.1, "packet_bytes": 200}])
 }
 
 /// The relay spends its hold on leaving `m`, so the flow needs a detour while the direct tunnel is quick. It comes back to
 /// the vector when that turns slow. When it is quick again the relay is free to take it, but the flow is not.
 #[test]
 fn a_relay_does_not_take_a_flow_back_to_the_detour_that_it_has_just_left() {
-    let ways = [("a", "r", 2), ("r", "z", 40), ("r", "m", 8), ("m", "z", 8), ("r", "k", 10), ("k", "z", 10)];
+    let ways = [("a", "r", 2), ("r", "z", 5), ("r", "m", 8), ("m", "z", 8), ("r", "k", 10), ("k", "z", 10)];
     let tunnels = json!(ways.map(|(a, b, ms)| tunnel(a, b, ms)));
-    let set = |(at_s, from, ms)| json!({"at_s": at_s, "do": "set", "a": from, "b": "z", "delay_ms": ms});
-    let events = [(15, "m", 60), (30, "r", 5), (65, "r", 40), (115, "r", 5)].map(set);
-    let scenario = scenario(180, tunnels, json!([flow("a", "z", 1.0)]), json!(events));
-    let moves = times_among_queues(&scenario, 1, ["flow 0", "moved"]);
+    let events = queues(&[(0.0, "r", 35), (15.0, "m", 52), (30.0, "r", 0), (65.0, "r", 35), (115.0, "r", 0)]);
+    let scenario = scenario(180, tunnels, thin_flow(), events.into());
+    let moves = times_of(&scenario, 1, ["flow 0", "moved"]);
     let [.., left, returned] = moves[..] else { panic!("{moves:?}") };
     assert!(left > 65.0 && (60.0..70.0).contains(&(returned - left)), "{moves:?}");
 }
@@ -49,14 +54,9 @@ fn a_relay_does_not_take_a_flow_back_to_the_detour_that_it_has_just_left() {
 fn a_flow_saves_its_move_for_a_far_shorter_tunnel_that_its_relay_has_just_left() {
     let ways = [("a", "r", 1), ("r", "z", 2), ("r", "m", 8), ("m", "z", 8), ("r", "k", 10), ("k", "z", 10)];
     let tunnels = json!(ways.map(|(a, b, ms)| tunnel(a, b, ms)));
-    let set = |(at_s, from, ms)| json!({"at_s": at_s, "do": "set", "a": from, "b": "z", "delay_ms": ms});
-    let moves = |slowed_to| {
-        let events = json!([(15, "r", 40), (20, "r", 2), (35, "m", slowed_to)].map(set));
-        times_among_queues(
-            &scenario(110, tunnels.clone(), json!([flow("a", "z", 1.0)]), events),
-            1,
-            ["flow 0", "moved"],
-        )
+    let moves = |slowed_to: u32| {
+        let events = queues(&[(15.0, "r", 38), (20.0, "r", 0), (35.0, "m", slowed_to - 8)]);
+        times_of(&scenario(110, tunnels.clone(), thin_flow(), events.into()), 1, ["flow 0", "moved"])
     };
     let slight = moves(16);
     assert!(matches!(slight[..], [left, back] if (60.0..65.0).contains(&(back - left))), "{slight:?}");
@@ -69,10 +69,9 @@ fn a_flow_saves_its_move_for_a_far_shorter_tunnel_that_its_relay_has_just_left()
 fn a_route_returns_a_second_after_its_hold_unless_locality_is_at_stake() {
     let tunnels = json!([tunnel("a", "z", 10), tunnel("a", "m", 4), tunnel("m", "z", 10)]);
     let stays_away = |way_round_ms: u32| {
-        let set = |(at_s, from, ms)| json!({"at_s": at_s, "do": "set", "a": from, "b": "z", "delay_ms": ms});
-        let events = json!([(15, "a", 80), (25, "a", 10), (30, "m", way_round_ms - 4)].map(set));
-        let scenario = scenario(90, tunnels.clone(), json!([flow("a", "z", 1.0)]), events);
-        let moves = times_among_queues(&scenario, 1, ["flow 0", "moved"]);
+        let events = queues(&[(15.0, "a", 70), (25.0, "a", 0), (30.0, "m", way_round_ms - 14)]);
+        let scenario = scenario(90, tunnels.clone(), thin_flow(), events.into());
+        let moves = times_of(&scenario, 1, ["flow 0", "moved"]);
         let [left, back] = moves[..] else { panic!("{moves:?}") };
         back - left
     };
@@ -84,18 +83,16 @@ fn a_route_returns_a_second_after_its_hold_unless_locality_is_at_stake() {
 /// In about one draw of four, the first comes while flows could still leave an overflow on that way round.
 #[test]
 fn a_false_alarm_buys_no_second_shortcut() {
-    let ways = [("a", "r", 2), ("r", "z", 40), ("r", "m", 8), ("m", "z", 8), ("r", "k", 10), ("k", "z", 10)];
+    let ways = [("a", "r", 2), ("r", "z", 5), ("r", "m", 8), ("m", "z", 8), ("r", "k", 10), ("k", "z", 10)];
     let tunnels = ways.into_iter().chain([("a", "b", 15), ("b", "z", 15)]).map(|(a, b, ms)| tunnel(a, b, ms));
-    let events = json!([
-        {"at_s": 6, "do": "pause", "node": "r"},
-        {"at_s": 6.12, "do": "resume", "node": "r"},
-        {"at_s": 6.5, "do": "set", "a": "m", "b": "z", "delay_ms": 60},
-        {"at_s": 9.5, "do": "set", "a": "r", "b": "z", "delay_ms": 5},
-        {"at_s": 20, "do": "set", "a": "r", "b": "z", "delay_ms": 40},
-    ]);
-    let scenario = scenario(40, tunnels.collect(), json!([flow("a", "z", 5.0)]), events);
+    let mut events = queues(&[(0.0, "r", 35), (6.5, "m", 52), (9.5, "r", 0), (20.0, "r", 35)]);
+    events.extend(
+        [(6.0, "pause"), (6.12, "resume")].map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "node": "r"})),
+    );
+    let flows = json!([{"from": "a", "to": "z", "rate_mbit": 0.4, "packet_bytes": 100}]);
+    let scenario = scenario(40, tunnels.collect(), flows, events.into());
     let shortcuts =
-        Vec::from_iter((0..24).map(|seed| times_among_queues(&scenario, seed, ["detour a to z", "Better"])));
+        Vec::from_iter((0..24).map(|seed| times_of(&scenario, seed, ["detour a to z", "Better"])));
     assert_eq!(shortcuts.iter().map(Vec::len).max(), Some(1), "{shortcuts:?}");
 }
 

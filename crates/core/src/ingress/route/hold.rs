@@ -1,9 +1,5 @@
-//! Decides when a route may change. A change starts the *hold*, a minute in which the next change needs an excuse.
-//!
-//! The hold's timer belongs to the distance vector, so that the next hop and the detours share it. There are
-//! two excuses. One is the settling *window* that follows a change of topology on a path that the flows use.
-//! The other is *growth*: the route's own new flows have made a tunnel overflow. A change that could wait
-//! never breaks a hold, and growth never moves a flow that has already moved within the hold.
+//! Keeps what [the hold](crate::vector::hold) must know of a route's flows: which paths they have used, which of them
+//! have moved, and how much they have grown since the route last changed.
 
 use super::{MOST_DETOURS, NEXT_CALL, Route, carried};
 use crate::ingress::plan::Move;
@@ -11,45 +7,32 @@ use crate::ingress::probes::is_same;
 use crate::ingress::steps::crosses;
 use crate::link::FAILED;
 use crate::map::{Step, Tunnel};
-use crate::node::{Node, POLICER_WINDOW};
-use crate::vector::SETTLING;
+use crate::node::Node;
+use crate::vector::{Freedom, Motive, bears};
 use crate::wire::{Growth, Hop};
 use crate::{Flow, FlowId, PathId, Rate, Span, Time};
 
-/// A window with no more than this left may have closed by the time that the flows move.
-const LEAST_WINDOW: Span = Span::secs(1);
 /// How long the forwarding plane's meter takes to show the full rate of a new flow.
 pub(in crate::ingress) const METERED_WITHIN: Span = Span::millis(300);
 
 impl Route {
     pub fn excuse(&mut self, until: Time) {
-        self.hold.excused_until = self.hold.excused_until.max(until);
+        self.hold.flows.reported_until = self.hold.flows.reported_until.max(until);
     }
 
     /// Whether a change of topology on the path, whose window ends at `until`, bears on this route. It does
     /// only if flows have used the path since the change.
     pub(super) fn bears(&self, id: PathId, until: Time) -> bool {
-        !self.has_detours() || self.paths.get(&id).is_some_and(|path| path.used + SETTLING >= until)
+        !self.has_detours() || self.paths.get(&id).is_some_and(|path| bears(path.used, until))
     }
 
-    /// What is left of the window in which flows may leave an overflow on the vector's path. It is zero if no
-    /// flow has used that path.
-    fn window(&self, node: &Node<'_>) -> Span {
-        let window = node.vector.spill_window(node.now, self.dest);
-        if self.bears(PathId::VECTOR, node.now + window) { window } else { Span::ZERO }
-    }
-
-    /// What is left of the windows that the tunnels on the route's paths have reported.
-    fn reported_window(&self, now: Time) -> Span {
-        let window = self.hold.excused_until - now;
-        if window <= POLICER_WINDOW && now < self.hold.retreated_until { Span::ZERO } else { window }
+    fn freedom(&self, node: &Node<'_>) -> Freedom {
+        let used = if self.has_detours() { self.paths[&PathId::VECTOR].used } else { Time::NEVER };
+        node.vector.freedom(node.now, self.dest, self.hold.flows, used)
     }
 
     pub fn excused_for(&self, node: &Node<'_>) -> Span {
-        // A policer excuses one move. A route that is free has that move anyway, and must make the most of it.
-        let reported = self.reported_window(node.now);
-        let is_needless = reported <= POLICER_WINDOW && self.hold_left(node) == Span::ZERO;
-        if is_needless { Span::ZERO } else { reported }.max(self.window(node))
+        self.freedom(node).excused_for()
     }
 
     pub fn note_use(&mut self, node: &mut Node<'_>) {
@@ -57,17 +40,12 @@ impl Route {
             self.paths.entry(flow.path).and_modify(|path| path.used = node.now);
         }
         if self.paths[&PathId::VECTOR].used == node.now {
-            self.hold.held_until = Time(0);
+            self.hold.flows.held_until = Time(0);
         }
     }
 
     pub fn hold_left(&self, node: &Node<'_>) -> Span {
-        node.vector.hold_left(node.now, self.dest).max(self.own_hold_left(node))
-    }
-
-    /// What is left of the hold of flows that are all on detours. A repair of the vector's path does not end that.
-    fn own_hold_left(&self, node: &Node<'_>) -> Span {
-        if node.vector.is_lifted(node.now, self.dest) { Span::ZERO } else { self.hold.held_until - node.now }
+        self.freedom(node).hold_left
     }
 
     /// Lifts the hold if flows are on a detour through the tunnel, which has been longer `since` then.
@@ -95,55 +73,36 @@ impl Route {
 
     /// Whether the hold forbids the route's flows to leave the tunnel that `hop` describes.
     pub fn is_held_on(&self, node: &Node<'_>, hop: &Hop) -> bool {
-        match hop.is_overflowing() {
-            _ if self.window(node) > Span::ZERO => false,
-            true => self.reported_window(node.now) == Span::ZERO && self.hold_left(node) > Span::ZERO,
-            false => self.hold_left(node) > Span::ZERO,
-        }
+        self.freedom(node).is_held(hop.is_overflowing())
     }
 
     /// Ends the hold, because a change of topology is about to move the route's flows.
     pub(super) fn end_hold(&mut self, node: &mut Node<'_>) {
-        self.hold.held_until = Time(0);
+        self.hold.flows.held_until = Time(0);
         node.vector.end_hold(self.dest);
     }
 
-    /// Starts the hold for a change that could wait. Returns false if the route is already on hold.
-    ///
-    /// A free route starts none in its settling window. Lost traffic was placed in haste there, and putting that right
-    /// takes several steps. Going round a suspect link is no change of topology, so its window does not count here.
+    /// Updates the hold for a move that could wait. Returns false if the hold forbids the move.
     pub fn begin_shortcut(&self, node: &mut Node<'_>) -> bool {
-        let settling = self.window(node).min(node.vector.window(node.now, self.dest));
-        let is_correction = settling > LEAST_WINDOW && self.hold_left(node) == Span::ZERO;
-        is_correction || self.own_hold_left(node) == Span::ZERO && node.vector.begin_hold(node.now, self.dest)
+        node.vector.begin_move(node.now, self.dest, self.freedom(node), Motive::Gain)
     }
 
     /// Updates the hold for a move off a full tunnel. Returns false if the hold forbids the move. `grown`
     /// says that the route's own new flows have filled the tunnel.
-    pub fn begin_spill(&mut self, node: &mut Node<'_>, grown: bool) -> bool {
-        let settling = node.vector.window(node.now, self.dest);
-        if settling > Span::ZERO && self.bears(PathId::VECTOR, node.now + settling) {
-            node.vector.end_hold(self.dest);
-        } else if grown || self.excused_for(node) > Span::ZERO {
-            if !grown && self.excused_for(node) <= POLICER_WINDOW && self.hold_left(node) > Span::ZERO {
-                self.hold.retreated_until = node.now + node.vector.law.hold;
-            }
-            node.vector.restart_hold(node.now, self.dest);
-        } else {
-            if self.reported_window(node.now) > Span::ZERO {
-                self.hold.retreated_until = node.now + node.vector.law.hold;
-            }
-            return self.begin_shortcut(node);
-        }
-        true
+    pub fn begin_spill(&self, node: &mut Node<'_>, grown: bool) -> bool {
+        node.vector.begin_move(
+            node.now,
+            self.dest,
+            self.freedom(node),
+            Motive::Overflow { is_own_doing: grown },
+        )
     }
 
     /// Whether the flow may be moved. One that has moved within the hold may not, so that it cannot go back,
-    /// unless a change of topology or a shift excuses it. The short window that a new policer opens is no such excuse.
+    /// unless a change of topology or a shift excuses it.
     pub fn may_move(&self, node: &Node<'_>, flow: FlowId) -> bool {
-        self.excused_for(node) > POLICER_WINDOW
-            || node.vector.is_lifted(node.now, self.dest)
-            || self.moved.get(&flow).is_none_or(|(_, stays_until)| node.now >= *stays_until)
+        self.moved.get(&flow).is_none_or(|(_, stays_until)| node.now >= *stays_until)
+            || self.freedom(node).may_move_again()
     }
 
     /// Whether the move takes a flow from a detour to the vector's path, and a relay could take it back. The hold binds
@@ -153,7 +112,7 @@ impl Route {
     /// A move that a change of topology excuses needs none. The routes are still settling, and the flow goes with them.
     pub(super) fn must_pin(&self, node: &Node<'_>, it: &Move) -> bool {
         let first = |steps: &[Step]| steps.first().map(|step| step.tunnel);
-        self.excused_for(node) <= POLICER_WINDOW
+        !self.freedom(node).is_settling()
             && is_same(&self.paths[&PathId::VECTOR].steps, &it.to)
             && self.paths.len() <= MOST_DETOURS
             && self.detours().any(|(id, path)| id == it.flow.path && first(&path.steps) == first(&it.to))
@@ -214,6 +173,6 @@ impl Route {
         let flows = node.flows(self.dest);
         self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&flows, id));
         (self.hold.changed, self.hold.baseline_is_open) = (node.now, true);
-        self.hold.held_until = node.now + node.vector.hold_left(node.now, self.dest);
+        self.hold.flows.held_until = node.now + node.vector.hold_left(node.now, self.dest);
     }
 }

@@ -28,6 +28,7 @@ use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
 use crate::owner::{FILL, has_jumped};
+use crate::vector::FlowHold;
 use crate::vector::spans_last_resort;
 use crate::wire::{Elasticity, Hop, Purpose};
 use crate::{
@@ -82,18 +83,11 @@ struct Calls {
 
 #[derive(Clone, Debug, Default)]
 struct Hold {
-    /// Until this time, a change of topology on one of the route's paths excuses changes.
-    excused_until: Time,
-    /// The end of the hold for a route whose flows are all on detours. A repair of the next hop ends the
-    /// vector's hold, but has not moved those flows, and so must not free them.
-    held_until: Time,
+    flows: FlowHold,
     /// When the route last changed. Growth is counted from then.
     changed: Time,
     /// Flows that began just before that change are still being metered, so the paths' baselines may yet rise.
     baseline_is_open: bool,
-    /// The route has retreated from a policer, and until this time a window as short as a policer's excuses
-    /// nothing more.
-    retreated_until: Time,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -1,21 +1,25 @@
 //! Tracks the tokens that a policer or a shaper may have saved up. Until they are spent, a load that passes
 //! faster than a limit does not refute it.
 //!
-//! A bucket is taken to be deep until it has shown itself shallow. It does so by running dry early, or by slowing a
-//! train to the limit although the line had been resting. Only then can a train outlast it.
+//! A bucket is taken to be deep until a test has shown it shallow. One test is a train that passes no faster than the
+//! limit although the line has rested. The other is two ramps that spend about as many tokens before they meet the
+//! limit. Congestion that nobody planned says nothing of the depth, because it may be only a stall of some host.
 
 use super::estimate::{ALIKE, GAIN, Line, ROUGHLY};
 use crate::link::sample::Sample;
-use crate::{Rate, Span};
+use crate::{Rate, Span, Time};
 
-/// A bucket is assumed to hold at most this long a time's worth of its rate, until it has shown itself deeper.
-const DEEPEST: Span = Span::millis(2500);
+/// A bucket is assumed to hold this many seconds' worth of its rate, until it has shown another depth.
+const DEEP: f64 = 2.5;
 /// A bucket that has shown itself deeper is assumed to hold this many times more.
 const DEEPER: f64 = 5.0;
-/// This long a time's worth of the rate can hide in a queue that is too short to notice.
-const UNNOTICED: Span = Span::millis(20);
+/// This many seconds' worth of the rate can hide in a queue that is too short to notice.
+const UNNOTICED: f64 = 0.02;
 
-/// Our model of the bottleneck's token bucket. All three amounts are in seconds' worth of the limit's rate.
+/// A train confirms that a line has become faster only this long after the first that showed it.
+const CONFIRMED_AFTER: Span = Span::secs(2);
+
+/// Our model of the bottleneck's token bucket. Amounts are in seconds' worth of the limit's rate.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Bucket {
     /// The most that the bucket is assumed to hold when it is full.
@@ -23,12 +27,16 @@ pub(super) struct Bucket {
     /// The most that can be in the bucket now. A negative amount means that more has passed than the bucket
     /// can have held.
     tokens: f64,
-    /// The least that has been taken out of the bucket since it was last full.
-    drawn: f64,
+    /// What has been spent since filler last began to test the limit, for as long as it does.
+    drawn: Option<f64>,
+    /// The most that any ramp has spent before it met the limit.
+    spent: Option<f64>,
     /// The rate of the last policer that was found, and the depth that was then assumed.
     policer: (Rate, f64),
     /// The last rested train passed faster than the limit.
     has_passed_faster: bool,
+    /// When the first of the latest trains that have outlasted the bucket came back.
+    outlasted_at: Option<Time>,
 }
 
 /// How a train passed the line.
@@ -43,24 +51,26 @@ pub(super) struct Passage {
 impl Default for Bucket {
     fn default() -> Self {
         Self {
-            depth: DEEPEST.as_secs(),
-            tokens: DEEPEST.as_secs(),
-            drawn: 0.0,
+            depth: DEEP,
+            tokens: DEEP,
+            drawn: None,
+            spent: None,
             policer: (0.0, 0.0),
             has_passed_faster: false,
+            outlasted_at: None,
         }
     }
 }
 
 impl Bucket {
-    pub fn observe(&mut self, it: &Sample, rate: Rate) {
-        let excess = it.arrived / (GAIN * rate).max(1.0) - it.far_length.as_secs();
-        self.tokens = (self.tokens - excess).clamp(-2.0 * UNNOTICED.as_secs(), self.depth);
-        self.drawn = (self.drawn + it.arrived / rate.max(1.0) - it.far_length.as_secs()).max(0.0);
+    pub fn observe(&mut self, sample: &Sample, rate: Rate) {
+        let excess = sample.arrived / (GAIN * rate).max(1.0) - sample.far_length.as_secs();
+        self.tokens = (self.tokens - excess).clamp(-2.0 * UNNOTICED, self.depth);
+        self.drawn = self.drawn.map(|drawn| (drawn + excess).max(0.0));
     }
 
-    /// Takes a train that was sent while any bucket was filling. If it passed no faster than the `limit`, it cannot have
-    /// had many tokens to spend. But one that contradicts the last may have been slowed by chance.
+    /// Takes a train that was sent while any bucket was filling. If it passed no faster than the `limit`, it cannot
+    /// have had many tokens to spend. But one that contradicts the last may have been slowed by chance.
     pub fn hear_rested_train(&mut self, train: Passage, limit: Rate) {
         let Line { rate, exact } = train.line;
         if rate >= GAIN * limit {
@@ -71,30 +81,55 @@ impl Bucket {
         }
     }
 
-    /// Whether the train passed so fast that the `limit` and a full bucket together cannot explain it.
-    pub fn is_outlasted_by(&self, train: Passage, limit: Rate) -> bool {
-        train.bytes / limit - train.bytes / train.line.rate > self.depth
+    /// Takes a train, and returns whether it refutes the `limit`. It must pass so fast that the limit and a full
+    /// bucket cannot explain it. An earlier one must have too, because a line may be fast for a moment, and a stall
+    /// bunches cars.
+    pub fn is_outlasted_by(&mut self, now: Time, train: Passage, limit: Rate) -> bool {
+        let outlasts = train.bytes / limit - train.bytes / train.line.rate > self.depth;
+        self.outlasted_at = outlasts.then(|| self.outlasted_at.unwrap_or(now));
+        self.awaits_confirmation(now)
+    }
+
+    pub fn awaits_confirmation(&self, now: Time) -> bool {
+        self.outlasted_at.is_some_and(|at| now - at >= CONFIRMED_AFTER)
     }
 
     /// Whether a rested train may yet show that there is no bucket.
     pub fn wants_train(&self) -> bool {
-        self.depth > UNNOTICED.as_secs() && !self.has_passed_faster
+        self.depth > UNNOTICED && !self.has_passed_faster
     }
 
-    /// Notes that traffic has run into the limit. If the bucket could still have held far more, it is smaller
-    /// than was assumed, and its depth is lowered.
-    pub fn ran_dry(&mut self) {
-        let needed = 2.0 * (self.drawn + UNNOTICED.as_secs());
-        if self.tokens > 2.0 * needed.max(0.1) {
-            self.depth = needed;
+    /// Call it when a ramp begins. One that `fills` must outlast a whole bucket, since the congestion that last
+    /// seemed to empty it may have been a stall.
+    pub fn begin_ramp(&mut self, fills: bool) {
+        self.drawn = fills.then_some(0.0);
+    }
+
+    pub fn fill(&mut self) {
+        self.tokens = self.depth;
+    }
+
+    /// Notes that traffic has run into the limit.
+    pub fn empty(&mut self) {
+        (self.tokens, self.drawn) = (0.0, None);
+    }
+
+    /// Notes that a ramp has met the limit. If the bucket had had time to save far more than the ramp spent, and an
+    /// earlier ramp spent about as much, it is taken to hold twice the larger amount.
+    pub fn measure(&mut self) {
+        let Some(spent) = self.drawn.map(|drawn| drawn + UNNOTICED).filter(|&it| self.tokens > 2.0 * it)
+        else {
+            return;
+        };
+        let most = self.spent.map_or(spent, |earlier| earlier.max(spent));
+        if self.spent.replace(most).is_some_and(|earlier| 2.0 * earlier.min(spent) > most) {
+            self.depth = 2.0 * most;
         }
-        (self.tokens, self.drawn) = (0.0, 0.0);
     }
 
-    /// Goes back to assuming the deepest bucket. Call it when the limit has moved, since that may be another
-    /// policer.
+    /// Goes back to assuming a deep bucket. Call it when the limit has moved, since that may be another policer.
     pub fn forget_depth(&mut self) {
-        (self.depth, self.has_passed_faster) = (DEEPEST.as_secs(), false);
+        *self = Self { tokens: self.tokens, policer: self.policer, ..Self::default() };
     }
 
     /// Notes that the `offered` load has run into a policer of this `rate`, where there was no limit. If it is
@@ -105,14 +140,14 @@ impl Bucket {
         if known.max(rate) < GAIN * known.min(rate) && offered > ALIKE * rate {
             self.depth = DEEPER * depth;
         } else if carried > ROUGHLY * rate {
-            self.depth = DEEPER * DEEPEST.as_secs();
+            self.depth = DEEPER * DEEP;
         }
         self.policer = (rate, self.depth);
     }
 
     /// Whether more has passed than the limit and the bucket together can explain.
     pub fn is_overdrawn(&self) -> bool {
-        self.tokens < -UNNOTICED.as_secs()
+        self.drawn.map_or(self.tokens, |drawn| self.depth - drawn) < -UNNOTICED
     }
 }
 

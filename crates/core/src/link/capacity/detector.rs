@@ -59,10 +59,9 @@ pub(super) enum Sign {
     Overflowing,
 }
 
-#[derive(Clone, Debug, Default)]
-pub(super) struct Detector {
-    /// The samples of the last [`MEMORY`], oldest first.
-    history: VecDeque<Sample>,
+/// What decides how little counts as a sign.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Watch {
     /// Samples that began before this time have already been acted on, and give no further sign.
     pub since: Time,
     /// A ramp is under way. Loss is then expected, so even a brief loss is a sign.
@@ -71,20 +70,23 @@ pub(super) struct Detector {
     pub trusts_growth: bool,
     /// The mean length of the tunnel's bursts of loss.
     pub burst: Span,
-    /// The tunnel loses packets now and then, so even a loss that seems steady may be a run of bursts.
-    pub has_lost_before: bool,
-    /// Even the loss of over half of a usual load may be that load's doing.
-    pub doubts_failure: bool,
-    /// The usual change of the queue between two hellos, in microseconds.
-    jitter: f64,
-    samples: f64,
     /// The jitter of the whole round trip. It is not measured while we fill the link, so our own queue does
     /// not add to it.
     pub trip_jitter: Span,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Detector {
+    /// The samples of the last [`MEMORY`], oldest first.
+    history: VecDeque<Sample>,
+    pub watch: Watch,
+    /// The usual change of the queue between two hellos, in microseconds.
+    jitter: f64,
+    samples: f64,
     /// The share of packets that has lately been lost.
     pub loss: f64,
     /// The share of packets that the path loses whatever we send, as a trial has shown.
-    pub own_loss: f64,
+    own_loss: f64,
     /// The share of packets that is lost while there is no queue.
     unqueued_loss: f64,
     /// The usual load, averaged only over the times when there is no queue or loss.
@@ -122,7 +124,7 @@ impl Detector {
     pub fn is_calm(&self, it: &Sample) -> bool {
         // A ramp is allowed twice the noise. Packets keep their order, so those of a dense stream are nearly
         // all as late as jitter can make them.
-        it.queue <= self.noise() * if self.ramping { 2 } else { 1 } && !self.is_losing(it.all)
+        it.queue <= self.noise() * if self.watch.ramping { 2 } else { 1 } && !self.is_losing(it.all)
     }
 
     /// Whether a queue stood at both ends of the sample. It must exceed the noise, and also one packet's
@@ -155,7 +157,7 @@ impl Detector {
         // too soon.
         self.jitter += change
             * if change < 0.0 {
-                JITTER_WEIGHT.min(fading / 2.0) * f64::from(!self.ramping)
+                JITTER_WEIGHT.min(fading / 2.0) * f64::from(!self.watch.ramping)
             } else {
                 JITTER_WEIGHT.max(2.0 / (self.samples + 2.0))
             };
@@ -166,7 +168,7 @@ impl Detector {
         if self.loss < self.own_loss / 2.0 {
             self.own_loss = 0.0;
         }
-        if self.is_calm(&it) && !self.ramping {
+        if self.is_calm(&it) && !self.watch.ramping {
             self.carried += (it.offered() - self.carried) * fading;
         }
         self.history.push_back(it);
@@ -176,11 +178,9 @@ impl Detector {
     /// Whether a queue stands, and has brought loss with it. The loss tells it from a path that has merely
     /// become longer, which loses no more than before.
     pub fn is_jammed(&self) -> bool {
-        let queued = self
-            .history
-            .iter()
-            .rev()
-            .take_while(|it| it.standing() > self.noise().min(self.trip_jitter * 2) + NOTABLE_QUEUE / 2);
+        let queued = self.history.iter().rev().take_while(|it| {
+            it.standing() > self.noise().min(self.watch.trip_jitter * 2) + NOTABLE_QUEUE / 2
+        });
         let all = queued.fold(Tally::default(), |sum, it| sum + it.all);
         all.lost > 1.0 + all.packets * self.usual_loss()
     }
@@ -233,7 +233,7 @@ impl Detector {
     fn run(&self, least: Span, test: impl Fn(usize, &Sample) -> bool) -> Option<Sample> {
         let mut run = None::<Sample>;
         let latest = self.history.iter().enumerate().rev();
-        for (_, it) in latest.take_while(|(index, it)| it.began >= self.since && test(*index, it)) {
+        for (_, it) in latest.take_while(|(index, it)| it.began >= self.watch.since && test(*index, it)) {
             let joined = *run.insert(run.map_or(*it, |later| it.join(later)));
             if joined.length >= RECENT.max(least)
                 && (joined.all.lost == 0.0 || joined.all.lost >= ENOUGH_PACKETS)
@@ -272,7 +272,7 @@ impl Detector {
         let losing = queued.filter(|run| run.length >= RECENT).or_else(|| self.policed());
         // TCP's own swings inflate the measured jitter, so beside bulk flows any notable queue counts.
         let least = if bulk { NOTABLE_QUEUE } else { noise.max(NOTABLE_QUEUE) };
-        let smooth = self.trusts_growth.then(|| self.growing_smoothly()).flatten();
+        let smooth = self.watch.trusts_growth.then(|| self.growing_smoothly()).flatten();
         let long = grown.filter(|run| run.queue > LONG_QUEUE);
         let signs = [
             (Sign::Overflowing, overflowing.or(long).or(smooth)),
@@ -284,7 +284,7 @@ impl Detector {
         // of TCP, of a load that is being held back, or of one that overflows its queue.
         let fills = |run: &Sample| {
             let queued = self.is_busy(run) && run.standing() > NOTABLE_QUEUE;
-            let packets = run.data.packets + run.filler.packets - if queued { 0.0 } else { run.all.lost };
+            let packets = run.data.packets + run.filler.packets;
             // A few large packets may be enough to overflow such a line, but delay alone does not show that.
             let overflows = queued && run.all.lost > 0.0 && run.offered() > LIGHT_DATA;
             bulk || pressed || packets > BUSY * run.length.as_secs() || overflows
@@ -295,7 +295,8 @@ impl Detector {
     /// The shortest stretch of the latest samples in which a queue has grown too smoothly to be jitter.
     fn growing_smoothly(&self) -> Option<Sample> {
         let (mut joined, mut step) = (None::<Sample>, Span::ZERO);
-        let queued = self.history.iter().rev().take_while(|it| it.began >= self.since && self.is_busy(it));
+        let queued =
+            self.history.iter().rev().take_while(|it| it.began >= self.watch.since && self.is_busy(it));
         queued.copied().find_map(|it| {
             let run = *joined.insert(joined.map_or(it, |later| it.join(later)));
             step = step.max(it.queue.max(it.queue_before) - it.standing());
@@ -309,8 +310,8 @@ impl Detector {
     fn policed(&self) -> Option<Sample> {
         let passed = |it: &Sample| it.arrived / it.length.as_secs();
         let latest = self.history.back().filter(|it| it.all.lost > 0.0)?;
-        let outlasting = Span((OUTLASTS_BURSTS * self.burst.0 as f64 / latest.all.share()) as u64);
-        let least = if self.ramping { BRIEF } else { RECENT.max(outlasting) };
+        let outlasting = Span((OUTLASTS_BURSTS * self.watch.burst.0 as f64 / latest.all.share()) as u64);
+        let least = if self.watch.ramping { BRIEF } else { RECENT.max(outlasting) };
         let run = self.run(least, |index, it| {
             let mut before =
                 self.history.range(..index).rev().take_while(|it2| it.began - it2.ended() < BRIEF * 2);
@@ -318,7 +319,7 @@ impl Detector {
             before.any(|before| before.all.share() > it.all.share() * (ALIKE - 1.0))
                 && (passed(it) / passed(latest) - 1.0).abs() < spread
         })?;
-        (self.is_testable(&run) && (self.ramping || self.keeps_losing(&run))).then_some(run)
+        (self.is_testable(&run) && (self.watch.ramping || self.keeps_losing(&run))).then_some(run)
     }
 
     /// Whether the latest loss would call for a trial if it went on.
@@ -329,15 +330,14 @@ impl Detector {
     }
 
     fn is_testable(&self, it: &Sample) -> bool {
-        // A link that loses over half of a load that it has been carrying is not congested. It has failed.
-        let failed = 2.0 * it.all.share() > 1.0 && it.offered() < ALIKE * ALIKE * self.carried;
         let seconds = it.length.as_secs();
         // A policer drops other packets too. If padding alone is lost, the tunnel dislikes its shape.
         self.is_losing(it.all)
             && self.is_losing(it.all - it.padding)
-            && (!failed || self.doubts_failure)
-            && it.all.packets - it.all.lost > BUSY * seconds
+            && it.data.packets + it.filler.packets > BUSY * seconds
             && it.all.lost > TESTABLE_LOSS * seconds
+// A trickle that is left of a heavy loss could not show a policer soon, and a trial would put off the repair.
+&& it.data.packets - it.data.lost > (it.all.lost / 4.0).min(BUSY * seconds).max(TESTABLE_LOSS * seconds)
     }
 }
 
@@ -376,11 +376,9 @@ mod tests {
     }
 
     #[test]
-    fn loss_without_a_queue_must_be_steady_and_no_failure() {
+    fn loss_without_a_queue_must_be_steady() {
         assert_eq!(signs(&[(1.0, 0.3, 0); 3]), [None, None, Some(Sign::Losing)]);
         assert_eq!(signs(&[(1.0, 0.1, 0), (1.0, 0.5, 0), (1.0, 0.1, 0), (1.0, 0.5, 0)]), [None; 4]);
-        let after = |load| signs(&[&[(load, 0.0, 0); 30][..], &[(1.0, 0.7, 0); 3]].concat())[32];
-        assert_eq!([after(0.2), after(1.0)], [Some(Sign::Losing), None]);
     }
 
     #[test]

@@ -77,8 +77,6 @@ struct HostLimit {
     met_at: Time,
     /// For how long after that it bounds grants.
     term: Span,
-    /// The room that traffic has shown since the pace lapsed.
-    proven: Rate,
     /// The share of the data that was lost in the shedding that set this limit.
     loss: f64,
     /// How many limits in a row before this one failed to halve the loss.
@@ -88,7 +86,7 @@ struct HostLimit {
 impl FarHost {
     /// The rate that our traffic may use, if the host has been found to limit it.
     pub fn capacity(&self, now: Time) -> Option<Rate> {
-        self.limit.filter(|it| now - it.met_at < it.term).map(|it| it.rate.max(it.proven))
+        self.limit.filter(|it| now - it.met_at < it.term).map(|it| it.rate)
     }
 
     pub fn pace(&self, now: Time) -> Option<Rate> {
@@ -103,16 +101,16 @@ impl FarHost {
     }
 
     /// Takes a sample. `overrun` says that the host has lately shed data of this link.
-    pub fn observe(&mut self, now: Time, it: Sample, overrun: bool) {
+    pub fn observe(&mut self, now: Time, sample: Sample, overrun: bool) {
         self.limit.take_if(|limit| now - limit.met_at >= KEPT_FOR);
-        let shed = overrun && it.data.lost > 0.0;
+        let shed = overrun && sample.data.lost > 0.0;
         if !shed && self.shedding.is_none() && self.limit.is_none() {
             return self.window.clear();
         }
         // Samples from before a gap say nothing of the present load.
-        self.window.retain(|old| it.began - old.ended() <= WINDOW);
-        self.window.push_back(it);
-        while self.window.get(1).is_some_and(|next| it.ended() - next.began >= WINDOW) {
+        self.window.retain(|old| sample.began - old.ended() <= WINDOW);
+        self.window.push_back(sample);
+        while self.window.get(1).is_some_and(|next| sample.ended() - next.began >= WINDOW) {
             self.window.pop_front();
         }
         let window = self.window.iter().copied().reduce(Sample::join).filter(|sum| sum.length >= WINDOW);
@@ -124,21 +122,19 @@ impl FarHost {
         {
             let load = window.own_arrived / window.length.as_secs() / (1.0 - window.data.share());
             if shed && ALIKE * load > limit.rate {
-                (limit.rate, limit.met_at, limit.proven) = (limit.rate.max(taken(window)), now, 0.0);
-            } else if !overrun && now - limit.met_at >= LAPSES_AFTER {
-                // A load that passes unhindered does not fill the link.
-                limit.proven = limit.proven.max(ALIKE * load * (1.0 - window.data.share()));
+                (limit.rate, limit.met_at) = (limit.rate.max(taken(window)), now);
             }
         }
 
         if shed {
-            let (began, data) = (it.began, Tally::default());
+            let (began, data) = (sample.began, Tally::default());
             self.shedding.get_or_insert(Shedding { began, data, spells: 1, last_spell: began, taken: None });
         }
         let Some(shedding) = &mut self.shedding else { return };
-        shedding.data = shedding.data + Tally { lost: if shed { it.data.lost } else { 0.0 }, ..it.data };
-        if shed && it.began - shedding.last_spell >= SPELL {
-            (shedding.spells, shedding.last_spell) = (shedding.spells.saturating_add(1), it.began);
+        shedding.data =
+            shedding.data + Tally { lost: if shed { sample.data.lost } else { 0.0 }, ..sample.data };
+        if shed && sample.began - shedding.last_spell >= SPELL {
+            (shedding.spells, shedding.last_spell) = (shedding.spells.saturating_add(1), sample.began);
         }
         if let Some(rate) = window.filter(|sum| sum.began >= shedding.began).map(taken) {
             shedding.taken = Some(rate.max(shedding.taken.unwrap_or(0.0)));
@@ -166,7 +162,7 @@ impl FarHost {
         let vain = standing.filter(|old| rate < old.rate / ALIKE.sqrt() && 2.0 * loss > old.loss);
         let vain = vain.map_or(0, |old| old.vain + 1);
         self.ignored = Default::default();
-        self.limit = Some(HostLimit { rate, met_at: now, term, proven: 0.0, loss, vain });
+        self.limit = Some(HostLimit { rate, met_at: now, term, loss, vain });
         if vain >= MOST_VAIN_LIMITS {
             (self.limit, self.ignored) = (None, (now + IGNORED_FOR, MOST_IGNORED.min(2.0 * loss)));
         }

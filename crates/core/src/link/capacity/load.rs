@@ -104,10 +104,6 @@ impl LoadMeter {
         self.load.bulk_weight = weight.map_or(self.load.bulk_flows, |it| it.max(1.0));
     }
 
-    pub fn has_several_priorities(&self) -> bool {
-        self.last.is_some_and(|last| last.2.is_mixed)
-    }
-
     /// The firm load of a period, less any part that only makes up for a dip just before it.
     fn without_backlog(&mut self, now: Time, seconds: f64, firm: Rate) -> Rate {
         if self.lull.2 <= 0.0 || now - self.lull.0 > SMOOTHED_OVER {

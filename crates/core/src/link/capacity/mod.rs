@@ -8,7 +8,7 @@
 //! There are three experiments:
 //! - A **train** is a burst of dummy packets. It shows the rate of the **line**, and how much of that rate
 //!   other people take.
-//! - A **trial** follows a sign of congestion, and sends less for a moment. It shows whether the congestion
+//! - A **trial** follows a sign of congestion, and changes the load for a moment. It shows whether the congestion
 //!   is ours, and if so sets a **limit**.
 //! - A **ramp** raises the load past the limit, and either runs into the limit again or refutes it. Where
 //!   there is too little traffic for that, dummy packets called **filler** make up the load.
@@ -27,8 +27,8 @@
 //! 2. A limit is dropped only once more has passed than it and a bucket can explain.
 //! 3. A queue that our load does not explain leaves no room until a train finds some. It moves no traffic
 //!    that is already there.
-//! 4. Loss does not count as the path's own until a trial has said so, unless it is too slight for a trial or
-//!    the tunnel has failed.
+//! 4. Loss does not count as the path's own until a trial has said so, unless too few packets are lost or arrive for a
+//!    trial.
 //! 5. Trains and filler are paid for from the node's allowance. A link that is asked for no more than it
 //!    carries gets neither.
 
@@ -37,6 +37,7 @@ mod bucket;
 mod detector;
 mod estimate;
 mod far_host;
+mod filler;
 mod load;
 mod pace;
 mod ramp;
@@ -51,26 +52,24 @@ mod trial;
 mod uplink;
 mod usage;
 
-pub(crate) use detector::BUSY;
-pub(crate) use estimate::LIGHT;
 pub use pace::UNHINDERED;
 pub use rehearsal::{REHEARSED_FOR, Rehearsed};
 pub(crate) use train::Arrivals;
 pub(crate) use uplink::Uplinks;
 pub use usage::{Shown, UplinkId, Usage};
 
-use self::bottleneck::Bottleneck;
-use self::detector::{Detector, NOTABLE_QUEUE};
-use self::estimate::{ALIKE, GAIN, Limit, Line};
+use self::bottleneck::{Bottleneck, Source};
+use self::detector::{BUSY, Detector, NOTABLE_QUEUE, Watch};
+use self::estimate::{ALIKE, GAIN, LIGHT, Limit};
 use self::far_host::FarHost;
+use self::filler::Filler;
 use self::load::{Load, LoadMeter};
-use self::pace::LAG;
+use self::pace::{Bounds, LAG, Pacer};
 use self::rehearsal::Rehearsal;
 use self::schedule::Schedule;
 use self::survey::Survey;
 use self::train::{Feeler, Train};
 use super::budget::LIGHT_DATA;
-use super::liveness::{HELLO_INTERVAL, TICK};
 use super::sample::{Diagnosis, FILLER_BYTES, Sample, Sent};
 use crate::{Count, Queued, Rate, Span, Time};
 
@@ -79,8 +78,6 @@ pub const BULK_SHARE: f64 = 0.01;
 /// How long a measurement may take to come back, beyond the round trip. Hellos are also hurried for this long
 /// after a surge of load.
 const ANSWERED_WITHIN: Span = Span::millis(600);
-/// Traffic goes through the flow queue for this long after it last nearly filled the link.
-const QUEUED_FOR: Span = Span::secs(30);
 /// A link counts as troubled for this long after it has queued, and its trains then come out of the smaller
 /// allowance. A policer also counts as newly found for this long.
 const TROUBLED_FOR: Span = Span::secs(3);
@@ -92,6 +89,43 @@ const EXPECTED_FOR: Span = Span::secs(3);
 const FLOODED_FOR: Span = Span::secs(120);
 /// A link counts as *jammed* for this long after a standing queue on it has lost packets.
 const JAMMED_FOR: Span = Span::secs(1);
+
+/// A load of up to this share of the capacity leaves the line idle often enough that some hellos meet no queue of ours.
+const SOMETIMES_IDLE: f64 = 0.8;
+
+/// How far our own traffic fills a link, and so how much of a hello's delay it may have caused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fullness {
+    /// The load is too small a part of the line to make it queue.
+    Light,
+    Moderate,
+    /// It keeps the bottleneck sending for most of the time, so most hellos may queue behind it.
+    Busy {
+        is_sometimes_idle: bool,
+    },
+    /// It may be filling the bottleneck.
+    Full,
+}
+
+/// What the rest of the link knows that bears on a sample.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Circumstances {
+    pub rtt: Span,
+    /// The far host is dropping data unread.
+    pub overrun: bool,
+    /// The tunnel drops large packets, so loss without a queue says nothing of its rate.
+    pub has_hole: bool,
+    /// The mean length of the tunnel's bursts of loss. A few of them say nothing of its rate.
+    pub burst: Span,
+}
+
+/// The heaviest traffic that has lately asked for room, which is expected until some time.
+#[derive(Clone, Copy, Debug, Default)]
+struct Demand {
+    rate: Rate,
+    size: f64,
+    until: Time,
+}
 
 /// A link's place in an uplink.
 #[derive(Clone, Copy, Debug)]
@@ -108,36 +142,19 @@ struct Membership {
 pub(crate) struct Capacity {
     /// The link only watches its samples. It sets no pace, and sends no trains, filler or extra hellos.
     passive: bool,
-    /// The tunnel is too slow even for its control traffic. A train would only add to the queue that it was
-    /// sent to explain.
-    pub slow: bool,
-    /// The tunnel drops large packets, so loss without a queue says nothing of its rate.
-    pub has_hole: bool,
-    /// The mean length of the tunnel's bursts of loss. A few of them say nothing of its rate.
-    pub burst: Span,
-    /// The tunnel loses packets now and then, so even a loss that seems steady may be a run of bursts.
-    pub has_lost_before: bool,
-    /// The tunnel has lost packets under a load that it had been carrying, and stopped when that left. A policer
-    /// with a deep bucket does so. The next such loss gets a trial however heavy it is, and is no news.
-    pub failed_under_load: bool,
-    /// The tunnel loses so much that it counts as failed.
-    pub failed: bool,
     /// Until this time, other people's traffic has lately been found on the tunnel.
     shared_until: Time,
     bottleneck: Bottleneck,
     far_host: FarHost,
     /// The link's part of the bulk that this node's own host has time for.
-    pub bulk_limit: Option<Rate>,
+    bulk_limit: Option<Rate>,
     schedule: Schedule,
     survey: Option<Survey>,
     rehearsal: Option<Rehearsal>,
     detector: Detector,
     meter: LoadMeter,
-    /// The rate and packet size of the heaviest traffic that has lately asked for room, and until when it is expected.
-    expected: (Rate, f64, Time),
+    demand: Demand,
     rtt: Span,
-    /// The jitter of the round trip, as the epoch measures it.
-    pub trip_jitter: Span,
     /// When the last sample came.
     heard: Time,
     /// The far host was dropping data unread at the last sample.
@@ -155,22 +172,15 @@ pub(crate) struct Capacity {
     ramped_at: Option<Time>,
     /// When the last packets left of which this link lost over twice its usual share.
     hurt_at: Option<Time>,
-    /// The node is sending trains to find out which of its links share an uplink.
-    beside_test: bool,
     train: Option<Train>,
     trains_sent: u8,
-    /// What this link's own trains have shown of its line. That still holds if the link turns out not to
-    /// share an uplink.
-    own_line: Line,
     feeler: Feeler,
     /// The cars and packets of filler sent in this epoch.
     filler_sent: Count,
-    /// The rate of filler that has been paid for in this tick.
-    filler: Rate,
-    /// The time up to which that filler has been sent.
-    filler_at: Time,
-    /// The time up to which that filler has been paid for.
-    filler_until: Time,
+    filler: Filler,
+    pacer: Pacer,
+    /// The policer that routing was last told of, by when it was found.
+    told_policer: Option<Time>,
     /// When to send a hello that asks for an answer at once.
     hello_at: Option<Time>,
     /// Hellos are hurried until this time, because the load has surged or a queue has formed beside bulk
@@ -178,8 +188,6 @@ pub(crate) struct Capacity {
     surge_until: Time,
     /// Hellos are hurried until this time, because a queue may be starting.
     watched_until: Time,
-    /// Traffic goes through the node's flow queue until this time.
-    queued_until: Time,
     pace: Option<Rate>,
     /// This link has felt another link's train, and is to send one of its own to confirm that they share an
     /// uplink. The value is the rate of the other link's line. It is also set to repeat a test that spoke
@@ -203,8 +211,12 @@ impl Capacity {
 
     /// Replaces the learned limit with a capacity from the state file, or with none.
     pub fn set_hint(&mut self, now: Time, capacity: Option<Rate>) {
-        self.assume_limit(now, capacity);
-        self.bottleneck.told_at = capacity.map(|_| now);
+        self.bottleneck.set_hint(now, capacity, Source::StateFile(now));
+    }
+
+    /// Replaces the learned limit with the `bandwidth` of the configuration, or with none.
+    pub fn declare(&mut self, now: Time, capacity: Option<Rate>) {
+        self.bottleneck.set_hint(now, capacity, Source::Configuration);
     }
 
     /// See [`Bottleneck::is_hearsay`].
@@ -222,18 +234,22 @@ impl Capacity {
         is_hearsay
     }
 
-    /// Replaces the learned limit with one that paces nothing until traffic has run into it.
-    pub fn assume_limit(&mut self, now: Time, capacity: Option<Rate>) {
-        self.bottleneck.set_hint(now, capacity.filter(|rate| rate.is_normal() && *rate > 0.0));
-    }
-
     /// Forgets what belongs to the epoch. What is known of the bottleneck and the uplink is kept, and so is
     /// the schedule of trains.
     pub fn end_epoch(&mut self, now: Time) {
         self.bottleneck.interrupt(now);
-        let Self { passive, bottleneck, schedule, trains_sent, membership, .. } = *self;
+        let Self { told_policer, passive, bottleneck, schedule, trains_sent, membership, .. } = *self;
         let far_host = std::mem::take(&mut self.far_host);
-        *self = Self { passive, bottleneck, far_host, schedule, trains_sent, membership, ..Self::default() };
+        *self = Self {
+            told_policer,
+            passive,
+            bottleneck,
+            far_host,
+            schedule,
+            trains_sent,
+            membership,
+            ..Self::default()
+        };
     }
 
     fn is_up(&self) -> bool {
@@ -272,7 +288,7 @@ impl Capacity {
         let Load { bulk, bulk_flows, .. } = self.meter.load;
         // No train starts before an epoch's first tick, but a claim that comes sooner must still wait for one.
         let is_early = !self.is_up() && !self.passive && self.schedule.asked(now) > 0.0;
-        let left = if now < self.closed_until || self.is_flooded() && self.bottleneck.limit.is_none() {
+        let left = if now < self.closed_until {
             Some(0.0)
         } else {
             self.bottleneck.left.or(self.bottleneck.packet_room()).map(|_| self.bottleneck.room())
@@ -280,27 +296,21 @@ impl Capacity {
         Usage {
             capacity: self.bottleneck.capacity(),
             left,
-            left_for_copies: left,
+
             line_rate: self.bottleneck.rate(),
             measured: self.bottleneck.is_measured(),
             beside_hint: self.bottleneck.beside_hint(),
-            measuring: (self.train.is_some() || self.wants_train(now) || is_early)
-                && (self.bottleneck.is_measured() || self.schedule.may_show_more(self.bottleneck.line.rate))
-                || self.bottleneck.is_adjusting()
-                || self.beside_test && (self.membership.is_some() || self.bottleneck.left.is_some()),
-            policed: !self.failed_under_load
-                && self.bottleneck.policed_at.is_some_and(|at| now - at < TROUBLED_FOR),
+            measuring: self.train.is_some()
+                || self.wants_train(now)
+                || is_early
+                || self.bottleneck.is_adjusting(),
+            policed: self.bottleneck.policed_at.is_some_and(|at| now - at < TROUBLED_FOR),
             is_unechoed: false,
             offered: self.meter.load.offered(),
             bulk,
             bulk_flows,
             uplink: self.membership.map(|membership| membership.id),
         }
-    }
-
-    /// Takes the finding that the path has become longer, so that what seemed a queue was none.
-    pub fn path_is_longer(&mut self, now: Time) {
-        self.closed_until = self.closed_until.min(now);
     }
 
     /// Asks whether the link could carry a total of `rate`.
@@ -311,8 +321,8 @@ impl Capacity {
     /// Notes that traffic of this `rate` wants room, in packets of this `size`. The room is reckoned for its mix with
     /// the present load.
     pub fn expect(&mut self, now: Time, rate: Rate, size: f64) {
-        if rate >= self.expected.0 || now >= self.expected.2 {
-            self.expected = (rate, size, now + EXPECTED_FOR);
+        if rate >= self.demand.rate || now >= self.demand.until {
+            self.demand = Demand { rate, size, until: now + EXPECTED_FOR };
         }
         self.size_packets(now);
     }
@@ -320,7 +330,7 @@ impl Capacity {
     fn size_packets(&mut self, now: Time) {
         let own = (self.busy_load() > 0.0 && self.meter.size > 0.0)
             .then(|| (self.load().offered(), self.meter.size));
-        let (rate, size, until) = self.expected;
+        let Demand { rate, size, until } = self.demand;
         let mix = own.into_iter().chain((now < until).then_some((rate, size)));
         let (bytes, packets) = mix.fold((0.0, 0.0), |sum, (rate, size)| (sum.0 + rate, sum.1 + rate / size));
         self.bottleneck.sizes.wanted = bytes;
@@ -328,30 +338,14 @@ impl Capacity {
             (packets > 0.0).then(|| bytes / packets).or(self.bottleneck.sizes.traffic);
     }
 
-    pub fn line_rate(&self) -> Rate {
-        self.bottleneck.rate()
-    }
-
     /// The capacity, if sustained traffic or a hint has set it.
     pub fn limit(&self) -> Option<Rate> {
-        self.bottleneck.limit.map(Limit::capacity)
+        self.bottleneck.limit().map(Limit::capacity)
     }
 
-    /// The same, or the one that still bounds the room until a second train refutes it.
-    pub fn limit_to_keep(&self) -> Option<Rate> {
-        self.limit().or(self.bottleneck.left.filter(|_| self.bottleneck.awaits_train))
-    }
-
-    /// Whether other people's traffic has been found on a tunnel that still loses much. A queue that stays full
-    /// soon passes for distance, and its drops for the path's own, so neither its calm nor a test can show that
-    /// this traffic has gone. Only the end of the loss does.
-    pub fn is_flooded(&self) -> bool {
-        self.failed && self.heard < self.shared_until
-    }
-
-    /// The share of packets that a trial has shown to be lost whatever we send.
-    pub fn own_loss(&self) -> f64 {
-        self.detector.own_loss
+    /// Whether other people's traffic has lately been found on the tunnel.
+    pub fn was_shared_lately(&self) -> bool {
+        self.heard < self.shared_until
     }
 
     /// See [`Detector::usual_loss`].
@@ -372,14 +366,15 @@ impl Capacity {
         std::mem::take(&mut self.meter.bulk_bytes)
     }
 
+    /// How far jitter may have squeezed the cars of a train together.
     pub fn jitter(&self) -> Span {
-        self.detector.jitter()
+        self.detector.jitter().max(self.detector.watch.trip_jitter * 2)
     }
 
     /// The longest delay that may be mere jitter. The round trip's jitter counts too, because an idle link
     /// learns that sooner than the jitter of its own direction.
     fn noise(&self) -> Span {
-        self.detector.noise().max(self.trip_jitter * 2)
+        self.detector.noise().max(self.detector.watch.trip_jitter * 2)
     }
 
     /// Whether our own load may be what makes the tunnel queue or lose just now.
@@ -401,7 +396,7 @@ impl Capacity {
             || now < self.jammed_until && !self.is_load_light();
         self.is_congested(now)
             || shares
-            || self.bottleneck.limit.is_some_and(taken) && self.meter.packets > BUSY
+            || self.bottleneck.limit().is_some_and(taken) && self.meter.packets > BUSY
     }
 
     /// Whether a lasting rise of the delay may be a queue that our traffic keeps up, and not a longer path. A limit
@@ -412,7 +407,7 @@ impl Capacity {
     }
 
     /// Whether the load is too small a part of the line to make it queue.
-    pub fn is_load_light(&self) -> bool {
+    fn is_load_light(&self) -> bool {
         self.load().offered() * LIGHT < self.bottleneck.line.rate || self.meter.packets < BUSY
     }
 
@@ -421,14 +416,16 @@ impl Capacity {
         self.is_load_light() || self.load().offered() < ALIKE * self.detector.carried
     }
 
-    /// Whether our own traffic keeps the bottleneck sending for most of the time, so that most hellos may queue behind it.
-    pub fn is_busy(&self) -> bool {
-        self.bottleneck.is_measured() && 2.0 * self.load().offered() > self.bottleneck.rate()
-    }
-
-    /// Whether the link carries no bulk, and at most this share of its capacity.
-    pub fn is_firm_within(&self, share: f64) -> bool {
-        self.load().bulk == 0.0 && self.load().firm <= share * self.bottleneck.capacity()
+    pub fn fullness(&self, now: Time) -> Fullness {
+        let (load, bottleneck) = (self.load(), &self.bottleneck);
+        match () {
+            () if self.may_be_full(now) => Fullness::Full,
+            () if bottleneck.is_measured() && 2.0 * load.offered() > bottleneck.rate() => Fullness::Busy {
+                is_sometimes_idle: load.bulk == 0.0 && load.firm <= SOMETIMES_IDLE * bottleneck.capacity(),
+            },
+            () if self.is_load_light() => Fullness::Light,
+            () => Fullness::Moderate,
+        }
     }
 
     /// Whether the link carries traffic, and its samples are overdue.
@@ -481,12 +478,12 @@ impl Capacity {
             self.heard = if self.is_surging(now) { self.heard } else { now };
             self.surge_until = now + ANSWERED_WITHIN;
         }
-        if self.bottleneck.limit.is_some_and(Limit::is_shared) {
+        if self.bottleneck.limit().is_some_and(Limit::is_shared) {
             self.shared_until = now + FLOODED_FOR;
         }
         self.size_packets(now);
         self.bottleneck.creep(now, self.schedule.asked(now));
-        self.bottleneck.tick(now, self.load(), self.meter.has_several_priorities());
+        self.bottleneck.tick(now, self.load());
         if let Some(rate) = self.bottleneck.wanted_test(now) {
             self.schedule.ask(now, rate);
         }
@@ -507,26 +504,23 @@ impl Capacity {
             .then(|| least.max(firm * (-silence.as_secs() / LAG.as_secs()).exp2()))
     }
 
-    /// Works out the pace for the forwarding plane. Call it at every tick.
-    pub fn pace(&mut self, now: Time, queued: impl FnOnce() -> Queued) -> Option<Rate> {
-        let (load, bottleneck, host_pace) = (self.load(), &self.bottleneck, self.far_host.pace(now));
-        if bottleneck.is_measured() && ALIKE * ALIKE * load.offered() > bottleneck.capacity()
-            || self.is_congested(now)
-            || host_pace.is_some()
-        {
-            self.queued_until = now + QUEUED_FOR;
-        }
-        let share = |pace| self.membership.map_or(pace, |_| pace::share(pace, self.meter.load, load));
-        let pace = (now < self.queued_until.max(self.surge_until) && self.is_up() && !self.passive)
-            .then(|| bottleneck.pace(now, load).map(share).or(self.flood(now)).unwrap_or(UNHINDERED))
-            .map(|pace| pace.min(host_pace.unwrap_or(UNHINDERED)));
-        let for_bulk = self
-            .bulk_limit
-            .filter(|_| self.is_up() && !self.passive && self.meter.load.offered() > LIGHT_DATA);
-        let Load { firm, bulk, .. } = self.meter.load;
-        let for_bulk =
-            for_bulk.map(|most| if bulk > 0.0 { (firm + most).min(UNHINDERED) } else { UNHINDERED });
-        let pace = pace.into_iter().chain(for_bulk).reduce(Rate::min);
+    /// Works out the pace for the forwarding plane. Call it at every tick, with the link's part of the bulk that this
+    /// node's own host has time for.
+    pub fn pace(
+        &mut self,
+        now: Time,
+        bulk_limit: Option<Rate>,
+        queued: impl FnOnce() -> Queued,
+    ) -> Option<Rate> {
+        self.bulk_limit = bulk_limit;
+        let bounds = Bounds {
+            own: self.meter.load,
+            uplink: self.membership.map(|membership| membership.load),
+            surge: self.is_surging(now).then(|| self.flood(now).unwrap_or(UNHINDERED)),
+            far_host: self.far_host.pace(now),
+            bulk: bulk_limit.filter(|_| self.meter.load.offered() > LIGHT_DATA),
+        };
+        let pace = self.pacer.pace(now, &self.bottleneck, bounds).filter(|_| self.is_up() && !self.passive);
         if self.pace.is_none() && pace.is_some() {
             self.meter.start_queue(queued());
         }
@@ -539,50 +533,57 @@ impl Capacity {
         Sent { filler: self.filler_sent, siblings: self.siblings_sent, ..sent }
     }
 
-    /// Learns from a sample, and returns what explains its queue and loss. `overrun` says that the far host
-    /// is dropping data unread.
-    pub fn observe(&mut self, now: Time, mut it: Sample, overrun: bool, rtt: Span) -> Diagnosis {
+    /// When traffic ran into the link's first policer, if it has just done so. It is given only once.
+    pub fn take_policer(&mut self) -> Option<Time> {
+        let found = self.bottleneck.policed_at;
+        found.filter(|_| std::mem::replace(&mut self.told_policer, found) != found)
+    }
+
+    /// Whether a pace or a trial decides the load, and may change it from one sample to the next.
+    pub fn is_varying_load(&self) -> bool {
+        self.paced_at().is_some() || self.bottleneck.is_on_trial()
+    }
+
+    /// Learns from a sample, and returns what explains its queue and loss.
+    pub fn observe(&mut self, now: Time, mut sample: Sample, circumstances: Circumstances) -> Diagnosis {
+        let Circumstances { rtt, overrun, has_hole, burst } = circumstances;
         (self.rtt, self.heard, self.overrun) = (rtt, now, overrun);
-        self.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.observe(now, it));
-        if !self.bottleneck.is_ramping() {
+        self.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.observe(now, sample));
+        if !self.bottleneck.is_ramping() && self.bottleneck.filled_to() == 0.0 {
             // A train overfills any shallow buffer, and that is no congestion. So its cars are taken out of
             // the sample.
-            self.train.iter_mut().for_each(|train| train.counted = train.counted + it.filler);
-            it.all = it.all - it.filler;
+            self.train.iter_mut().for_each(|train| train.counted = train.counted + sample.filler);
+            sample.all = sample.all - sample.filler;
         }
         if !self.passive {
-            self.far_host.observe(now, it, overrun);
+            self.far_host.observe(now, sample, overrun);
         }
-        if (overrun || self.has_hole) && !self.detector.is_busy(&it) {
-            it.all.lost = 0.0;
+        if (overrun || has_hole) && !self.detector.is_busy(&sample) {
+            sample.all.lost = 0.0;
         }
-        let queued = it.standing() > self.noise() + NOTABLE_QUEUE * 2;
+        let queued = sample.standing() > self.noise() + NOTABLE_QUEUE * 2;
         if queued {
             self.troubled_until = now + TROUBLED_FOR;
         }
         // A queue that is not shrinking may be other people's, unless a surge of our own has just left it.
-        let stands = queued && it.queue + self.detector.noise() > it.queue_before && !self.is_surging(now);
-        // A resting link has so few hellos that a single one must do as evidence of a queue. The paces of
-        // other tunnels may empty the queue before the next.
-        let glimpsed = it.length > HELLO_INTERVAL * 2 && it.queue > self.noise() + NOTABLE_QUEUE * 2;
-        if (stands || glimpsed)
-            && ALIKE * it.offered() < self.bottleneck.line.rate.max(BUSY * FILLER_BYTES as f64)
-        {
+        let stands =
+            queued && sample.queue + self.detector.noise() > sample.queue_before && !self.is_surging(now);
+        if stands && ALIKE * sample.offered() < self.bottleneck.line.rate.max(BUSY * FILLER_BYTES as f64) {
             self.closed_until = now + CLOSED_FOR;
         }
-        (self.detector.ramping, self.detector.since) =
-            (self.bottleneck.is_ramping(), self.bottleneck.acted_at);
-        self.detector.trip_jitter = self.trip_jitter;
-        if !self.bottleneck.is_on_trial() {
-            (self.detector.burst, self.detector.has_lost_before) = (self.burst, self.has_lost_before);
+        self.detector.watch = Watch {
+            since: self.bottleneck.acted_at,
+            ramping: self.bottleneck.is_ramping(),
+            trusts_growth: !self.is_load_light() && !self.bottleneck.leaves_alone(now),
+            // The loss of a trial's own making must not pass for a burst.
+            burst: if self.bottleneck.is_on_trial() { self.detector.watch.burst } else { burst },
+            ..self.detector.watch
+        };
+        let filled = self.beside_filler.is_some_and(|at| sample.began < at + LAG);
+        if sample.all.share() > 2.0 * self.detector.loss && self.detector.is_losing(sample.all) {
+            self.hurt_at = Some(sample.ended());
         }
-        self.detector.doubts_failure = self.failed_under_load;
-        self.detector.trusts_growth = !self.is_load_light() && !self.bottleneck.leaves_alone(now);
-        let filled = self.beside_filler.is_some_and(|at| it.began < at + LAG);
-        if it.all.share() > 2.0 * self.detector.loss && self.detector.is_losing(it.all) {
-            self.hurt_at = Some(it.ended());
-        }
-        self.detector.observe(it, rtt);
+        self.detector.observe(sample, rtt);
         if let Some((survey, rate)) =
             self.survey.as_mut().and_then(|it| Some((it, self.detector.carrying()?)))
         {
@@ -590,25 +591,28 @@ impl Capacity {
         }
         let load = self.load();
         if self.leads() {
-            self.bottleneck.observe(now, it, &mut self.detector, load, rtt);
+            self.bottleneck.observe(now, sample, &mut self.detector, load, rtt);
         }
         // Loss beside filler is never put down to the path, so a ramp must not go on while the tunnel may have failed.
-        if it.data.lost >= 2.0 && it.data.share() > 0.5 && self.bottleneck.filled_to() > 0.0 {
+        if sample.data.lost >= 2.0
+            && sample.data.share() > 0.5
+            && self.bottleneck.is_ramping()
+            && self.bottleneck.filled_to() > 0.0
+        {
             self.bottleneck.interrupt(now);
         }
-        if !self.is_load_light() && it.queue > it.queue_before {
-            // Only the next hellos can tell a queue from jitter, and all traffic on the link waits in that
-            // queue until they have. So they are hurried.
-            if it.queue > self.detector.noise() + NOTABLE_QUEUE / 2 {
-                self.watched_until = now + rtt + LAG;
-            }
-            let grows = it.queue > it.queue_before + NOTABLE_QUEUE / 8;
-            if grows && self.is_congested(now) && self.paced_at().is_none() {
-                self.hello_at.get_or_insert(now + TICK);
-            }
+        // Only the next hellos can tell a queue from jitter, and all traffic on the link waits in that queue until they
+        // have. So they are hurried.
+        if !self.is_load_light()
+            && sample.queue > sample.queue_before.max(self.detector.noise() + NOTABLE_QUEUE / 2)
+        {
+            self.watched_until = now + rtt + LAG;
         }
         // TCP changes its rate within a round trip, so a queue beside it is watched closely.
-        if self.paced_at().is_some() && load.bulk > 0.0 && it.queue > self.detector.noise() + NOTABLE_QUEUE {
+        if self.paced_at().is_some()
+            && load.bulk > 0.0
+            && sample.queue > self.detector.noise() + NOTABLE_QUEUE
+        {
             self.surge_until = self.surge_until.max(now + LAG);
         }
         if self.detector.is_jammed() {
@@ -618,7 +622,12 @@ impl Capacity {
         self.losing_since = losing.then(|| self.losing_since.unwrap_or(now));
         let awaited = |since: Time| now - since.max(self.bottleneck.acted_at + rtt) < ANSWERED_WITHIN;
         match () {
-            () if overrun || it.filler.packets > 0.0 || filled && it.all.lost > 0.0 => Diagnosis::Unknown,
+            () if overrun
+                || sample.filler.packets > 0.0 && sample.began >= self.filler.tried_until
+                || filled && sample.all.lost > 0.0 =>
+            {
+                Diagnosis::Unknown
+            }
             () if self.bottleneck.is_on_trial() => Diagnosis::Pending,
             () if self.may_be_full(now) => Diagnosis::Congestion,
             () if self.losing_since.is_some_and(awaited) => Diagnosis::Pending,
@@ -637,23 +646,5 @@ mod tests {
         assert!(!capacity.usage(now).measuring);
         capacity.measure(now, 1e6);
         assert!(capacity.usage(now).measuring);
-    }
-
-    #[test]
-    fn a_limit_is_kept_for_the_next_run_until_a_second_train_has_refuted_it() {
-        let line = bucket::Passage::example;
-        let mut capacity = Capacity::new(Time(0), None, false);
-        capacity.bottleneck.meet(Time(0), Limit::exclusive(100.0));
-        capacity.bottleneck.hear_train(Time(0), line(100.0), line(100.0).line, None);
-        let limits = [0, 3].map(|seconds| {
-            capacity.bottleneck.hear_train(
-                Time(0) + Span::secs(seconds),
-                line(250.0),
-                line(250.0).line,
-                None,
-            );
-            (capacity.limit(), capacity.limit_to_keep())
-        });
-        assert_eq!(limits, [(None, Some(100.0)), (None, None)]);
     }
 }

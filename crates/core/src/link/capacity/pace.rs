@@ -1,9 +1,10 @@
 //! Sets the *pace*, the rate at which traffic is let into a bottleneck. The queue then forms in this node,
 //! where light flows can pass heavy ones, and not in the tunnel.
 
+use super::bottleneck::Bottleneck;
 use super::estimate::{ALIKE, GAIN, Limit};
 use super::load::Load;
-use crate::{Rate, Span};
+use crate::{Rate, Span, Time};
 
 /// A pace that is faster than any tunnel. With it, traffic goes through the flow queue only to have its bulk
 /// flows counted.
@@ -14,6 +15,47 @@ const USABLE: f64 = 0.98;
 pub(super) const MOST_BACKOFF: f64 = 0.25;
 /// How old a measurement of the queue is by the time that it is acted on, beyond the round trip.
 pub(super) const LAG: Span = Span::millis(100);
+
+/// Traffic goes through the flow queue for this long after it last nearly filled the link.
+const QUEUED_FOR: Span = Span::secs(30);
+
+/// What bounds a link's pace besides its bottleneck.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Bounds {
+    /// The link's own load, and that of its whole uplink if it shares one.
+    pub own: Load,
+    pub uplink: Option<Load>,
+    /// The load has just surged, and this is the pace for it if it keeps out the hellos.
+    pub surge: Option<Rate>,
+    pub far_host: Option<Rate>,
+    /// The link's part of the bulk that this node's own host has time for.
+    pub bulk: Option<Rate>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Pacer {
+    /// Traffic goes through the node's flow queue until this time.
+    queued_until: Time,
+}
+
+impl Pacer {
+    /// The link's pace, or `None` if its traffic need not go through the flow queue.
+    pub fn pace(&mut self, now: Time, bottleneck: &Bottleneck, bounds: Bounds) -> Option<Rate> {
+        let Bounds { own, uplink, surge, far_host, bulk } = bounds;
+        let load = uplink.unwrap_or(own);
+        let is_nearly_full =
+            bottleneck.is_measured() && ALIKE * ALIKE * load.offered() > bottleneck.capacity();
+        if is_nearly_full || bottleneck.is_congested(now) || far_host.is_some() {
+            self.queued_until = now + QUEUED_FOR;
+        }
+        let of_line = bottleneck.pace(now, load).map(|pace| uplink.map_or(pace, |all| share(pace, own, all)));
+        let of_line =
+            (now < self.queued_until || surge.is_some()).then(|| of_line.or(surge).unwrap_or(UNHINDERED));
+        let of_bulk =
+            bulk.map(|most| if own.bulk > 0.0 { (own.firm + most).min(UNHINDERED) } else { UNHINDERED });
+        [of_line, far_host, of_bulk].into_iter().flatten().reduce(Rate::min)
+    }
+}
 
 /// The share of the pace to give up so that our `queue` in the tunnel empties within twice the time that a
 /// measurement takes.
@@ -42,7 +84,7 @@ pub(super) fn pace(limit: Limit, load: Load, backoff: f64) -> Option<Rate> {
 
 /// One link's part of an uplink's pace, given its `own` load and that of `all` the links. Firm traffic goes
 /// first, and bulk shares the rest by its weight.
-pub(super) fn share(pace: Rate, own: Load, all: Load) -> Rate {
+fn share(pace: Rate, own: Load, all: Load) -> Rate {
     let spare = pace - all.firm;
     if spare < 0.0 {
         // Even an idle link gets a small part, or its traffic could never start.

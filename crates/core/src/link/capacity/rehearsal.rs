@@ -20,9 +20,6 @@ const SENT: f64 = 0.9;
 /// count, as it may be a stall, and as the last tokens raise its rate.
 const BEHIND: Span = Span::millis(40);
 
-/// The node's allowance never pays for more filler than this in one rehearsal.
-pub(super) const MOST_BYTES: f64 = 8e6;
-
 /// What a rehearsal has shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Rehearsed {

@@ -2,10 +2,10 @@
 
 use super::Capacity;
 use super::estimate::ALIKE;
-use super::rehearsal::{MOST_BYTES, REHEARSED_FOR, Rehearsal, Rehearsed};
+use super::rehearsal::{Rehearsal, Rehearsed};
 use super::survey::{LEAST_ASKED, STEP, Survey};
 use super::usage::Shown;
-use crate::{Rate, Span, Time};
+use crate::{Rate, Time};
 
 impl Capacity {
     /// Begins a survey, which ends early if the rate that is `enough` has been shown to pass.
@@ -19,7 +19,7 @@ impl Capacity {
             let rate = survey.enough.min(STEP * survey.bottleneck.line.rate).max(LEAST_ASKED);
             survey.schedule.ask(now, rate);
             // A ramp against a limit takes longer than a survey, and no train leaves meanwhile.
-            let is_capped = self.bottleneck.limit.is_some();
+            let is_capped = self.bottleneck.limit().is_some();
             self.measure(now, if is_capped { rate.min(self.bottleneck.room()) } else { rate });
         }
     }
@@ -48,7 +48,7 @@ impl Capacity {
             return Some(Shown { rate: usage.capacity, exact: true });
         }
         if line.exact {
-            self.bottleneck.limit.take_if(|limit| limit.rate > ALIKE * line.rate);
+            self.bottleneck.bound_by(line.rate);
         }
         // Trains pass a policer and a slow host, so they cannot show that a limit which traffic has met is gone.
         let limit = self.limit().filter(|_| has_met_limit).into_iter().chain(self.host_limit(now));
@@ -61,18 +61,6 @@ impl Capacity {
     /// Begins to bring the load on the link, or on its shared uplink, up to this rate.
     pub fn begin_rehearsal(&mut self, now: Time, load: Rate) {
         self.rehearsal = Some(Rehearsal::new(now, load));
-    }
-
-    /// Whether the link has just carried this `load` for so long, which ends the rehearsal. If `may_begin` is set, one is
-    /// begun unless another is under way.
-    pub fn carries(&mut self, now: Time, load: Rate, long_enough: Span, may_begin: bool) -> bool {
-        let present = self.rehearsal.filter(|it| now < it.until);
-        if may_begin && present.is_none() && load * long_enough.as_secs() < MOST_BYTES {
-            self.begin_rehearsal(now, load);
-        }
-        let has_passed =
-            |it: &mut Rehearsal| it.load == load && it.shown.carried_for >= long_enough.min(REHEARSED_FOR);
-        self.rehearsal.take_if(has_passed).is_some()
     }
 
     /// The load that is being rehearsed, if one is.

@@ -16,11 +16,6 @@ use crate::{Rate, Span, Time};
 const FIRST_INTERVAL: Span = Span::millis(250);
 /// The factor by which the interval grows with each train while the room stays the same.
 const INTERVAL_GROWTH: u64 = 4;
-/// A train grows twofold with each miss before it, but with no more than this many.
-const MOST_MISSES: i32 = 4;
-/// The longest interval while traffic that asks for room is kept out by a mere suspicion of other people's
-/// traffic.
-const INTERVAL_IN_DOUBT: Span = Span::secs(5);
 /// How long a train takes on a line that our traffic fills, unless the line is a shared uplink.
 const ON_A_FULL_LINE: Span = Span::millis(4);
 /// Through jitter, a train is made to last this many times the jitter.
@@ -46,9 +41,6 @@ pub(super) struct Schedule {
     believed: Rate,
     /// The rate that the last train was to find room for.
     needed: Rate,
-    /// The number of trains in a row that have neither measured the line nor shown that it carries the
-    /// `needed` rate.
-    misses: i32,
     /// Twice the upper bound on the line's rate that the last train gave, if it gave one.
     most: Option<Rate>,
 }
@@ -81,11 +73,6 @@ impl Schedule {
     /// The rate that the next train should find room for, given the link's load.
     fn need(&self, now: Time, offered: Rate) -> Rate {
         (ROUGHLY * offered).max(offered + FOR_A_NEWCOMER * (self.asked(now) - ALIKE * offered))
-    }
-
-    /// Whether another train could show the line to be much faster than the known rate `line`.
-    pub fn may_show_more(&self, line: Rate) -> bool {
-        self.most.is_none_or(|most| most > 2.0 * ALIKE * ALIKE * line)
     }
 
     /// Whether the interval is still at its shortest, as it is just after the link's room has changed.
@@ -123,14 +110,9 @@ impl Schedule {
             need > bottleneck.capacity() || asked > room
         };
         let waited = now - self.last >= self.interval
-            || asked > room && bottleneck.left.is_some() && now - self.last >= INTERVAL_IN_DOUBT
             || self.has_news(bottleneck) && now - self.last >= FIRST_INTERVAL
             || !bottleneck.is_measured() && need > 2.0 * self.needed;
-        // Links that share an uplink without knowing it keep congesting each other. So the train that would
-        // reveal the uplink cannot wait for the congestion to end.
-        let unexplained = bottleneck.paces(now) && !bottleneck.is_line_bound() && !bottleneck.is_adjusting();
-        !bottleneck.is_congested(now) && (waited && wanted || bottleneck.packet_room().is_some())
-            || unchecked && (unexplained || !bottleneck.is_congested(now))
+        !bottleneck.is_congested(now) && (waited && wanted || unchecked || bottleneck.packet_room().is_some())
     }
 
     /// Plans the next train, or returns `None` if too many cars have just been sent. `most_bytes` is the most
@@ -146,7 +128,7 @@ impl Schedule {
     ) -> Option<Order> {
         // The train is sized for at most twice the limit, because the line behind a policer may be a thousand
         // times as fast.
-        let rate = match bottleneck.limit {
+        let rate = match bottleneck.limit() {
             Some(limit) => bottleneck.line.rate.clamp(limit.rate, 2.0 * limit.rate),
             None if bottleneck.line.exact => bottleneck.line.rate,
             None => {
@@ -156,17 +138,16 @@ impl Schedule {
         if bottleneck.packet_room().is_some() {
             return Some(Order { cars: LARGE, size: bottleneck.sizes.of_traffic() as usize, rate });
         }
-        let (growth, size) = (f64::from(self.misses).exp2(), FILLER_BYTES as f64);
+        let size = FILLER_BYTES as f64;
         let lasts = (jitter * TIMES_JITTER).clamp(USUAL, LONGEST.max(jitter * 2)).as_secs();
         // A full link gets a short train whatever its jitter. Its own queue looks like jitter, and all its
         // traffic would wait behind a long train.
-        let is_full = bottleneck.limit.is_some()
+        let is_full = bottleneck.limit().is_some()
             && bottleneck.is_line_bound()
             && GAIN * offered > rate
             && self.last_with_feelers.is_some();
         let lasts = if is_full { if shared { USUAL } else { ON_A_FULL_LINE }.as_secs() } else { lasts };
-        let jittery = jitter * TIMES_JITTER > LONGEST;
-        let most = (MANY_CARS * if jittery { growth } else { 1.0 }).max(offered * LONGEST.as_secs() / size);
+        let most = MANY_CARS.max(offered * LONGEST.as_secs() / size);
         let wanted = (rate * lasts / size).min(most).min(MOST_CARS).min(most_bytes / size).max(FEWEST_CARS);
         // Those bytes may be cut into smaller cars, as far as the bound on cars allows.
         let (bytes, longest) = (wanted * size, most.min(MOST_CARS).min(most_bytes / LEAST_PACKET as f64));
@@ -188,16 +169,10 @@ impl Schedule {
 
     pub fn reported(&mut self, bottleneck: &Bottleneck, most: Rate) {
         self.most = Some(2.0 * most).filter(|most| most.is_normal());
-        let missed = !bottleneck.is_measured() && bottleneck.line.rate < self.needed;
-        self.misses = if missed { self.misses.saturating_add(1).min(MOST_MISSES) } else { 0 };
-        if !bottleneck.is_measured() {
-            // While the line is unmeasured, a longer train may follow at once, unless this one fell short and
-            // showed nothing new.
-            self.interval = if !missed || bottleneck.line.rate > ALIKE * self.believed {
-                Span::ZERO
-            } else {
-                self.interval
-            };
+        // While the line is unmeasured, a longer train may follow at once, unless this one fell short and showed
+        // nothing new.
+        if !bottleneck.is_measured() && bottleneck.line.rate >= self.needed.min(ALIKE * self.believed) {
+            self.interval = Span::ZERO;
         }
         // A change of the room that a train itself has found is no reason for another train.
         self.believed = bottleneck.room();

@@ -1,27 +1,20 @@
-//! Sends a link's trains, its filler and the hellos that feel for trains, and acts on what each train shows.
+//! Sends a link's trains and the hellos that feel for trains, and acts on what each train shows.
 
 use super::bucket::Passage;
 use super::detector::{BUSY, NOTABLE_QUEUE};
 use super::estimate::{ALIKE, GAIN, Line};
-use super::train::{Feeler, Occasion, Order, Train};
+use super::filler::{CLUMP, MOST_FILLER};
+use super::train::{Feeler, Order, Train};
 use super::{ANSWERED_WITHIN, Capacity};
-use crate::link::allowance::{Allowance, Allowances, LEAST_PACKET};
-use crate::link::budget::LIGHT_DATA;
+use crate::link::allowance::{Allowance, Allowances};
+
 use crate::link::liveness::TICK;
-use crate::link::sample::{FILLER_HEADERS, Sample, Tally};
+use crate::link::sample::FILLER_HEADERS;
 use crate::wire::{Packet, Reach};
 use crate::{Rate, Span, Time};
 
-/// The highest rate of filler, 100 Mbit/s. The control thread can send that much beside its other work.
-const MOST_FILLER: Rate = 12.5e6;
-/// The most packets of filler a second. The control thread can send that many too, and larger ones beyond that.
-const MOST_FILLER_PACKETS: f64 = 40e3;
-/// No ramp starts on a tunnel that has lately lost more than this. Filler would hide whether it has failed.
-const MOST_LOSS: f64 = 0.25;
 /// A bucket that has filled for this long has tokens for a whole train, even under a load of 96%.
 const RESTED_AFTER: Span = Span::secs(1);
-/// Filler leaves in clumps this far apart.
-const CLUMP: Span = Span::millis(1);
 
 impl Capacity {
     /// The link's load, if there is enough of it to be a reason for a train. Otherwise it is zero.
@@ -36,7 +29,7 @@ impl Capacity {
     pub(super) fn wants_train(&self, now: Time) -> bool {
         let needed = self.busy_load().max(self.schedule.asked(now));
         let owed = self.owed_train.is_some() && !self.bottleneck.is_adjusting();
-        needed > if self.slow { LIGHT_DATA } else { 0.0 }
+        needed > 0.0
             && !self.passive
             && self.is_up()
             && self.train.is_none()
@@ -60,7 +53,8 @@ impl Capacity {
             && self.detector.is_calm_for(now, RESTED_AFTER)
     }
 
-    /// Whether a train should ask whether a new limit has a bucket. Later the line may have grown, and no train can tell.
+    /// Whether a train should ask whether a new limit has a bucket. Later the line may have grown, and no train can
+    /// tell.
     fn is_bucket_due(&self, now: Time) -> bool {
         self.bottleneck.wants_rested_train(now) && self.is_rested(now)
     }
@@ -88,7 +82,7 @@ impl Capacity {
             now,
             &bottleneck,
             self.busy_load(),
-            (self.jitter().max(self.trip_jitter), self.membership.is_some()),
+            (self.detector.jitter().max(self.detector.watch.trip_jitter), self.membership.is_some()),
             allowance.most(),
         )?;
         allowance.has(now, order.price()).then_some((order, allowance))
@@ -102,8 +96,8 @@ impl Capacity {
     pub(super) fn start_train(&mut self, now: Time, allowances: &mut Allowances, late: bool) -> Option<Time> {
         let (order, allowance) = self.order(now, allowances, late)?;
         allowance.spend(now, order.price());
-        let lasts =
-            self.dispatch(now, order, if self.is_rested(now) { Occasion::Rest } else { Occasion::Load });
+        self.trains_sent = self.trains_sent.wrapping_add(1);
+        let lasts = self.train.insert(Train::new(now, self.trains_sent, order, self.is_rested(now))).lasts;
         if self.needs_feelers() && self.bottleneck.line.exact {
             self.schedule.last_with_feelers = Some(now);
         }
@@ -111,30 +105,9 @@ impl Capacity {
         self.schedule.departed(now, &self.bottleneck, load, order.cars);
         self.survey.iter_mut().for_each(|it| it.schedule.departed(now, &it.bottleneck, load, order.cars));
         self.owed_train = None;
-        if self.is_holding_back() {
-            self.bottleneck.expect_queue(now);
-        }
+
         self.send_feeler(now + lasts / 2);
         Some(now + lasts / 2)
-    }
-
-    /// Has a train leave, and returns how long it is expected to last.
-    fn dispatch(&mut self, now: Time, order: Order, occasion: Occasion) -> Span {
-        self.trains_sent = self.trains_sent.wrapping_add(1);
-        self.train.insert(Train::new(now, self.trains_sent, order, occasion)).lasts
-    }
-
-    /// Starts the train that a trial is waiting for. If the node cannot afford it, the trial goes on without.
-    pub(super) fn serve_trial(&mut self, now: Time, allowances: &mut Allowances, late: bool) {
-        let is_free = self.leads() && self.train.is_none() && !self.passive;
-        let Some(order) = self.bottleneck.trial_train().filter(|_| is_free) else { return };
-        let allowance = if late { &mut allowances.troubled } else { &mut allowances.sound };
-        if allowance.has(now, order.price()) {
-            allowance.spend(now, order.price());
-            self.hello_at = Some(now + self.dispatch(now, order, Occasion::Trial));
-        } else {
-            self.bottleneck.hear_cars(now, Tally::default(), &mut self.detector);
-        }
     }
 
     /// Schedules a hello to leave `at` this time, and measure the queue of a train.
@@ -145,7 +118,8 @@ impl Capacity {
 
     /// Takes the `queue` that was met by the hello which `left` at this time. Returns whether that hello was
     /// a feeler.
-    pub fn hear_echo(&mut self, left: Time, queue: Span) -> bool {
+    pub fn hear_echo(&mut self, left: Time, queue: Span, trip_jitter: Span) -> bool {
+        self.detector.watch.trip_jitter = trip_jitter;
         let Feeler { at, before, rise } = &mut self.feeler;
         let feeling = rise.is_none() && at.is_some_and(|at| at <= left && left - at < TICK);
         if feeling {
@@ -154,15 +128,6 @@ impl Capacity {
             *before = queue;
         }
         feeling
-    }
-
-    /// Takes the cars of a trial's train out of a sample. They overload nothing, so the rest of it still tells of the path.
-    pub fn without_trial_cars(&mut self, mut it: Sample) -> Sample {
-        if let Some(train) = self.train.as_mut().filter(|it| it.occasion == Occasion::Trial) {
-            let cars = std::mem::take(&mut it.filler);
-            (train.counted, it.all) = (train.counted + cars, it.all - cars);
-        }
-        it
     }
 
     pub fn hear_report(&mut self, now: Time, reach: Reach) {
@@ -174,9 +139,6 @@ impl Capacity {
     pub(super) fn finish_train(&mut self, now: Time) {
         let is_over = |it: &mut Train| it.is_accounted_for() || now - it.first.0 > self.rtt + ANSWERED_WITHIN;
         let Some(train) = self.train.take_if(is_over) else { return };
-        if train.occasion == Occasion::Trial {
-            return self.bottleneck.hear_cars(now, train.counted, &mut self.detector);
-        }
         let (mut reach, mut line, offered) = (
             train.reach(self.meter.load.offered()),
             self.bottleneck.line,
@@ -197,7 +159,7 @@ impl Capacity {
             line = self.bottleneck.line;
         }
         self.bottleneck.sizes.hear_train(train.size as f64, reach.most, self.bottleneck.line);
-        self.own_line.reported(reach);
+
         self.survey.iter_mut().for_each(|survey| survey.hear_train(reach));
         let Feeler { at, before, rise } = self.feeler;
         if before > self.detector.noise().max(train.lasts) {
@@ -209,7 +171,7 @@ impl Capacity {
             let left = met.and_then(|met| train.left(line.rate, offered, met, self.noise()));
             let wanted =
                 (ALIKE * self.schedule.asked_lately(now)).min(line.exactly().unwrap_or(Rate::INFINITY));
-            let is_rested = train.occasion == Occasion::Rest && self.bottleneck.is_saving(offered);
+            let is_rested = train.is_rested && self.bottleneck.is_saving(offered);
             let passage = Passage { line: shown, bytes: train.bytes(), is_rested };
             let doubted = self.bottleneck.hear_train(now, passage, line, left).filter(|from| {
                 // A ramp with filler is started only to prove room that has been asked for, and that no train
@@ -220,14 +182,13 @@ impl Capacity {
                     || (train.is_large() || train.counted.share() > 0.25)
                         && !line.exact
                         && self.noise() > CLUMP;
-                let needed = self.bottleneck.limit.is_some()
+                let needed = self.bottleneck.limit().is_some()
                     && self.schedule.asked_lately(now) > self.bottleneck.room()
                     || trains_fail && self.schedule.asked(now) > self.bottleneck.room();
                 needed && offered + MOST_FILLER > GAIN * from.available
             });
             if let Some(from) = doubted.filter(|_| {
                 now >= self.troubled_until
-                    && self.detector.loss < MOST_LOSS
                     && self.load().bulk == 0.0
                     && !self.is_holding_back()
                     && !self.is_congested(now)
@@ -238,36 +199,9 @@ impl Capacity {
         self.schedule.reported(&self.bottleneck, reach.most);
     }
 
-    /// Pays for the next tick's filler. If the node cannot afford it, or the host runs `late`, the ramp ends.
-    pub(super) fn buy_filler(&mut self, now: Time, allowances: &mut Allowances, late: bool) {
-        let missing = if self.leads() { self.bottleneck.filled_to() - self.load().offered() } else { 0.0 };
-        let rehearsed = self.rehearsed_load(now).map(|load| load - self.load().offered());
-        self.filler = rehearsed.unwrap_or(missing).clamp(0.0, MOST_FILLER);
-        let weight = (LEAST_PACKET as f64 / self.bottleneck.sizes.of_filler()).max(1.0);
-        let bytes = (weight * self.filler * TICK.as_secs()) as usize;
-        // A rehearsal leaves half of the allowance to the measurements that routing waits for.
-        let spared = rehearsed.map_or(0, |_| allowances.sound.most() as usize / 2);
-        if bytes > 0 && (late || !allowances.sound.has(now, bytes + spared)) {
-            self.bottleneck.interrupt(now);
-            self.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.stop());
-            self.filler = 0.0;
-        } else if bytes > 0 {
-            allowances.sound.spend(now, bytes);
-            // A host that has fallen behind with its filler does not catch up in a burst.
-            (self.filler_at, self.filler_until) =
-                (self.filler_at.max(Time(now.0.saturating_sub(CLUMP.0))), now + TICK);
-        }
-    }
-
     /// When [`Self::add_car_or_filler`] or [`Self::wants_hello`] next has something to send.
     pub fn due(&self) -> Time {
         if self.is_leaving() { Time(0) } else { self.hello_at.unwrap_or(Time::NEVER).min(self.filler_due()) }
-    }
-
-    fn filler_due(&self) -> Time {
-        let is_paid = self.filler > 0.0 && self.filler_at < self.filler_until;
-        let is_wanted = self.bottleneck.is_ramping() || self.rehearsed_load(self.filler_at).is_some();
-        if is_paid && is_wanted { self.filler_at + CLUMP } else { Time::NEVER }
     }
 
     fn is_leaving(&self) -> bool {
@@ -282,11 +216,7 @@ impl Capacity {
 
     pub fn add_car_or_filler(&mut self, now: Time, data_bytes: u64, packet: &mut Packet<'_>) {
         packet.train = self.train.as_mut().and_then(|train| train.next_car(now, data_bytes));
-        if packet.train.is_none() && self.filler_due() <= now {
-            let size = self.bottleneck.sizes.of_filler().max(self.filler / MOST_FILLER_PACKETS);
-            self.filler_at += Span::from_secs(size / self.filler).min(ANSWERED_WITHIN);
-            packet.filler = Some(size as usize - FILLER_HEADERS);
-        }
+        packet.filler = if packet.train.is_none() { self.next_filler(now) } else { None };
         if let Some(zeros) = packet.train.map(|car| car.zeros).or(packet.filler) {
             self.filler_sent.packets += 1;
             self.filler_sent.bytes += (zeros + FILLER_HEADERS) as u64;
@@ -303,8 +233,7 @@ mod tests {
     fn line_after(cars: usize, least: Rate, most: Rate) -> Rate {
         let mut capacity = Capacity::new(Time(0), None, false);
         capacity.bottleneck.line = Line { rate: 750e3, exact: true };
-        capacity.train =
-            Some(Train::new(Time(0), 0, Order { cars, size: FILLER_BYTES, rate: 750e3 }, Occasion::Load));
+        capacity.train = Some(Train::new(Time(0), 0, Order { cars, size: FILLER_BYTES, rate: 750e3 }, false));
         capacity.hear_report(Time(0) + ANSWERED_WITHIN * 2, Reach { least, most });
         capacity.bottleneck.line.rate
     }

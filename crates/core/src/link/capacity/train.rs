@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use super::estimate::{ALIKE, LIGHT};
+use super::estimate::ALIKE;
 use crate::link::allowance::LEAST_PACKET;
 use crate::link::sample::{FILLER_BYTES, FILLER_HEADERS, Tally};
 use crate::wire::{Car, Reach};
@@ -34,8 +34,7 @@ pub(super) const USUAL: Span = Span::millis(6);
 pub(super) const LONGEST: Span = Span::millis(32);
 /// The number of cars in the shortest train that is planned.
 pub(super) const FEWEST_CARS: f64 = 8.0;
-/// The usual bound on the cars that a link is sent in quick succession. Through heavy jitter, it doubles with
-/// each train that falls short.
+/// The usual bound on the cars that a link is sent in quick succession.
 pub(super) const MANY_CARS: f64 = 200.0;
 /// No train has more cars than this.
 pub(super) const MOST_CARS: f64 = 1000.0;
@@ -58,34 +57,6 @@ impl Order {
     pub fn price(&self) -> usize {
         self.cars * self.size.max(LEAST_PACKET)
     }
-
-    /// A train that outlasts what tokens a policer can have while it drops the share `loss` of the `load`, which has
-    /// packets of this `size`. It is `None` if the `line` would take too long to pass that, or may
-    /// itself be full. Cars then take the places of other packets in its buffer.
-    pub fn against_loss(load: Rate, size: f64, loss: f64, line: Rate) -> Option<Self> {
-        let cars_in = |span: Span, rate: Rate| span.as_secs() * rate / size;
-        // Chance leaves a policer about 1 / (2 * loss) packets' worth, and a lull of the load leaves it more.
-        let least = (FEWEST_CARS / (2.0 * loss))
-            .max(FEWEST_CARS * FILLER_BYTES as f64 / size)
-            .max(cars_in(USUAL, load));
-        let ample = cars_in(PASSED, load).min(MANY_CARS).max(FEWEST_CARS / loss);
-        let cars = ample.min(cars_in(USUAL, line)).max(least).min(MOST_CARS);
-        (load < line / LIGHT.sqrt() && cars < cars_in(LONGEST / 2, line)).then_some(Self {
-            cars: cars as usize,
-            size: size as usize,
-            rate: line,
-        })
-    }
-}
-
-/// The state of the bottleneck when a train leaves, which decides what the train can show.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Occasion {
-    /// Any bucket has had time to fill.
-    Rest,
-    Load,
-    /// A trial asks whether the cars pass. Their timing says nothing.
-    Trial,
 }
 
 /// A train of ours.
@@ -106,11 +77,12 @@ pub(super) struct Train {
     pub counted: Tally,
     /// The far end's report on the train, once it has come.
     pub report: Option<Reach>,
-    pub occasion: Occasion,
+    /// Any bucket had had time to fill when the train left.
+    pub is_rested: bool,
 }
 
 impl Train {
-    pub fn new(now: Time, number: u8, Order { cars, size, rate }: Order, occasion: Occasion) -> Self {
+    pub fn new(now: Time, number: u8, Order { cars, size, rate }: Order, is_rested: bool) -> Self {
         let lasts = Span::from_secs((cars * size) as f64 / rate).min(PASSED);
         let (first, counted) = ((now, 0), Tally::default());
         Self {
@@ -123,7 +95,7 @@ impl Train {
             last: first,
             counted,
             report: None,
-            occasion,
+            is_rested,
         }
     }
 
@@ -145,8 +117,7 @@ impl Train {
     }
 
     pub fn is_accounted_for(&self) -> bool {
-        (self.report.is_some() || self.occasion == Occasion::Trial)
-            && self.counted.packets >= self.cars as f64
+        self.report.is_some() && self.counted.packets >= self.cars as f64
     }
 
     pub fn next_car(&mut self, now: Time, data_bytes: u64) -> Option<Car> {
@@ -260,7 +231,7 @@ mod tests {
     /// arrive at these times.
     fn reach(sent: u64, arrives: impl Fn(u64) -> u64) -> [f64; 2] {
         let (mut train, mut arrivals) = (
-            Train::new(Time(0), 0, Order { cars: 10, size: FILLER_BYTES, rate: 1e6 }, Occasion::Load),
+            Train::new(Time(0), 0, Order { cars: 10, size: FILLER_BYTES, rate: 1e6 }, false),
             Arrivals::default(),
         );
         for index in 0..10 {
@@ -294,8 +265,7 @@ mod tests {
     #[test]
     fn a_slow_sender_gives_no_upper_bound_in_a_lull_of_its_traffic_or_when_it_stalls() {
         let most = |data_per_car: u64, least: f64| {
-            let mut train =
-                Train::new(Time(0), 0, Order { cars: 100, size: FILLER_BYTES, rate: 1e6 }, Occasion::Load);
+            let mut train = Train::new(Time(0), 0, Order { cars: 100, size: FILLER_BYTES, rate: 1e6 }, false);
             (0..100).for_each(|index| _ = train.next_car(Time(index * 100), index * data_per_car));
             let cars = 1e4 * FILLER_BYTES as f64;
             train.report = Some(Reach { least: least * cars, most: cars });
@@ -307,8 +277,7 @@ mod tests {
 
     #[test]
     fn the_queue_behind_a_train_shows_what_others_leave_unless_cars_were_lost() {
-        let mut train =
-            Train::new(Time(0), 0, Order { cars: 100, size: FILLER_BYTES, rate: 1.0 }, Occasion::Load);
+        let mut train = Train::new(Time(0), 0, Order { cars: 100, size: FILLER_BYTES, rate: 1.0 }, false);
         // The train lasts for 100 ms, and a hello follows it after 50.
         let rate = 1e3 * FILLER_BYTES as f64;
         let left =

@@ -1,24 +1,23 @@
-//! A *trial* finds out whether congestion is due to our load, by sending less for a moment.
+//! A *trial* finds out whether congestion is due to our load, by changing that load for a moment.
 //!
 //! Suppose that a queue of rate `L` is offered `R` by us and `X` by other people. It is overloaded by the
 //! factor `(R + X) / L`, which is also what we offer divided by what we get through. That factor is a linear
 //! function of `R`, so two different loads give both `L` and `X`. If the factor is the same at both loads,
 //! our load has nothing to do with the congestion.
 //!
-//! Sending less costs firm traffic delay and packets. So where there is loss but no queue, a train asks first whether
-//! a policer is in the way. One that is dropping has no tokens for the cars, while a line that loses at random passes
-//! them like any other packets.
+//! Sending less costs firm traffic delay and packets. So where there is loss but no queue, a trial first sends more,
+//! as filler. A policer drops all of the extra load, while a line that loses at random passes it like any other.
 
 use super::detector::{Detector, SIGNIFICANT, Sign};
 use super::estimate::{ALIKE, GAIN, Limit, Line, ROUGHLY};
 use super::pace::MOST_BACKOFF;
-use super::train::Order;
-use crate::link::sample::{ENOUGH_PACKETS, Sample, Tally};
+use crate::link::liveness::TICK;
+use crate::link::sample::{ENOUGH_PACKETS, Sample};
 use crate::{Rate, Span, Time};
 
-/// The lower load is watched for at least this long.
+/// Each load is watched for at least this long.
 const SHORTEST: Span = Span::millis(200);
-/// The lower load is watched for this long if the shorter time has too few packets to tell.
+/// It is watched for this long if the shorter time has too few packets to tell.
 const LONGEST: Span = Span::millis(600);
 /// A trial sends at least this share less than was getting through. The share is also at least the loss
 /// divided by this, because beside other people's traffic only a deep cut eases a heavy loss.
@@ -35,8 +34,8 @@ pub(super) struct Trial {
     pub queued: bool,
     /// The limit before the trial, which is restored if the congestion turns out not to be ours.
     pub before: Option<Limit>,
-    /// The train whose fate is awaited. Until that is known, nothing is held back.
-    pub train: Option<Order>,
+    /// The load that filler is to make up in the trial's first step. Nothing is held back meanwhile.
+    pub raised: Option<Rate>,
     since: Time,
     /// The samples since the trial began, joined.
     after: Option<Sample>,
@@ -49,43 +48,54 @@ pub(super) enum Finding {
     Ours(Limit),
     /// The congestion did not respond to our load. This share of packets is lost whatever we send.
     NotOurs(f64),
-    /// The loss has spared the train. It may have ended, or hit only data, as that of an overloaded host does.
-    Open,
 }
 
-/// How much larger a share of the load got through in the sample `it` than in the `other`, in standard
+/// How much larger a share of the load got through in the `sample` than in the `other`, in standard
 /// deviations of the loss.
-fn improvement(it: &Sample, other: &Sample, detector: &Detector) -> f64 {
-    let (loss, share) = ((it.all + other.all).share(), |it: &Sample| detector.passed(it) / it.offered());
+fn improvement(sample: &Sample, other: &Sample, detector: &Detector) -> f64 {
+    let (loss, share) = ((sample.all + other.all).share(), |it: &Sample| detector.passed(it) / it.offered());
     // Besides the chance in the loss, each count may be out by a packet or so.
-    let packet = 1.0 / it.all.packets + 1.0 / other.all.packets;
+    let packet = 1.0 / sample.all.packets + 1.0 / other.all.packets;
     // The packets within twice the length of a burst share their fate, and count as one. But loss that came with a
     // rise of our load, and ends with it, is hardly a run of bursts.
     let is_usual = other.offered() < ALIKE * ALIKE * detector.carried;
     let burst = f64::from(is_usual)
         * 2.0
-        * detector.burst.as_secs()
-        * (1.0 / it.length.as_secs() + 1.0 / other.length.as_secs());
-    (share(it) - share(other)) / ((packet + burst) * (loss * (1.0 - loss) + packet)).sqrt()
+        * detector.watch.burst.as_secs()
+        * (1.0 / sample.length.as_secs() + 1.0 / other.length.as_secs());
+    (share(sample) - share(other)) / ((packet + burst) * (loss * (1.0 - loss) + packet)).sqrt()
 }
 
 impl Trial {
     pub fn new(now: Time, (sign, first): (Sign, Sample), detector: &Detector, before: Option<Limit>) -> Self {
         let (passed, queued) = (detector.passed(&first), detector.is_busy(&first));
-        Self { sign, queued, first, passed, before, train: None, since: now, after: None, busy: None }
+        Self { sign, queued, first, passed, before, raised: None, since: now, after: None, busy: None }
     }
 
-    /// Takes the fate of the train's `cars`. If more were lost than chance explains, the lower load begins.
-    pub fn hear_cars(&mut self, now: Time, cars: Tally) -> Option<Finding> {
-        (self.train, self.since) = (None, now);
-        let loss = self.first.all.share();
-        let (expected, chance) = (loss * cars.packets, SIGNIFICANT * (loss * cars.packets).sqrt());
-        // The loss itself was measured on few packets, and may be out by a factor of two.
-        match cars.lost {
-            lost if lost >= (2.0 * expected + chance).min(expected.midpoint(cars.packets)) => None,
-            lost if lost > (expected / 2.0 - chance).max(0.0) => Some(Finding::NotOurs(loss)),
-            _ => Some(Finding::Open),
+    /// Ends the step with the higher load, and begins the one with the lower.
+    pub fn lower(&mut self, now: Time) {
+        (self.raised, self.since, self.after) = (None, now, None);
+    }
+
+    /// Takes a sample at the higher load. If the loss seems to depend on the load, the lower load begins.
+    fn observe_raised(&mut self, now: Time, sample: Sample, detector: &Detector) -> Option<Finding> {
+        let after = Some(sample).filter(|it| it.began > self.since)?.add_to(&mut self.after);
+        // A limit may hold for data alone, as for one DSCP. But if over half is lost so, the tunnel has failed.
+        let is_spared =
+            after.filler.lost == 0.0 && detector.is_losing(after.data) && self.first.data.share() < 0.5;
+        if after.length < if is_spared { LONGEST } else { SHORTEST } {
+            return None;
         }
+        let usual = self.passed / self.first.offered();
+        let (share, if_policed) = (detector.passed(&after) / after.offered(), self.passed / after.offered());
+        if is_spared
+            || detector.is_busy(&after)
+            || after.filler.lost > 0.0 && SIGNIFICANT * (usual - share) > usual - if_policed
+        {
+            self.lower(now);
+            return None;
+        }
+        Some(Finding::NotOurs(after.all.share().max((self.first.all + after.all).share())))
     }
 
     /// The lower load to send during the trial. `backoff` is the share that must be given up to empty the
@@ -95,16 +105,19 @@ impl Trial {
     }
 
     /// Takes a sample, and returns the finding once the trial has one.
-    pub fn observe(&mut self, it: Sample, detector: &Detector, line: Line) -> Option<Finding> {
-        // Samples in which the lower pace had yet to take effect are skipped. It may take a tick to hold a
-        // flood back.
-        if self.train.is_some() || it.began <= self.since || it.offered() > ROUGHLY * self.passed {
+    pub fn observe(&mut self, now: Time, sample: Sample, detector: &Detector, line: Line) -> Option<Finding> {
+        if self.raised.is_some() {
+            return self.observe_raised(now, sample, detector);
+        }
+        // Samples in which the lower pace had yet to take effect are skipped. It is set only at the next tick.
+        if sample.began <= self.since + TICK || sample.offered() > ROUGHLY * self.passed {
             return None;
         }
-        if detector.is_busy(&it) {
-            it.add_to(&mut self.busy);
+        if detector.is_busy(&sample) {
+            sample.add_to(&mut self.busy);
         }
-        let (first, after) = (self.first, it.add_to(&mut self.after));
+
+        let (first, after) = (self.first, sample.add_to(&mut self.after));
         let at_stake = detector.excess_loss(first.all) * after.all.packets / first.all.packets;
         let enough = self.sign != Sign::Losing || at_stake >= ENOUGH_PACKETS;
         if after.length < if enough { SHORTEST } else { LONGEST } {
@@ -157,9 +170,9 @@ impl Trial {
             return Some(Limit::exclusive(rate));
         }
         let rate = (high.offered() - low.offered()) / (high.offered() / self.passed - low.offered() / passed);
-        // More evidence is needed if there was no limit before, and most if there was no queue either. Lossy
+        // More evidence is needed if there was no such limit before, and most if there was no queue either. Lossy
         // lines are far more common than other people's traffic in a queue that shows no delay.
-        let least = if self.before.is_some() {
+        let least = if self.before.is_some_and(|before| self.queued || before.is_shared()) {
             SIGNIFICANT / ROUGHLY
         } else if self.queued {
             SIGNIFICANT
@@ -167,16 +180,8 @@ impl Trial {
             ROUGHLY * SIGNIFICANT
         };
         let most = SIGNIFICANT * line.exactly().unwrap_or(self.passed / LEAST_CUT);
-        // Other people's traffic cannot make a known policer faster. If it seems so, the loss that stayed is the line's own.
-        let is_lossy =
-            !self.queued && self.before.is_some_and(|it| !it.is_shared() && rate > ROUGHLY * it.rate);
-        (improvement(low, high, detector) > least && (0.0..most).contains(&rate)).then(|| {
-            if is_lossy {
-                Limit::exclusive(self.passed)
-            } else {
-                Limit::shared(line.refine(rate), low.offered(), passed)
-            }
-        })
+        (improvement(low, high, detector) > least && (0.0..most).contains(&rate))
+            .then(|| Limit::shared(line.refine(rate), low.offered(), passed))
     }
 }
 
@@ -190,8 +195,12 @@ mod tests {
         let [first, second] = [(0, 48.0), (400, 30.0)]
             .map(|(began, load)| Sample::example(began, load, link(load).0, link(load).1));
         let mut trial = Trial::new(Time(300_000), (sign, first), &Detector::default(), None);
-        assert_eq!(trial.observe(first, &Detector::default(), line), None, "it was sent before the trial");
-        trial.observe(second, &Detector::default(), line).unwrap()
+        assert_eq!(
+            trial.observe(Time(0), first, &Detector::default(), line),
+            None,
+            "it was sent before the trial"
+        );
+        trial.observe(Time(0), second, &Detector::default(), line).unwrap()
     }
 
     fn assert_limit(finding: Finding, available: f64, rate: f64) {

@@ -46,7 +46,8 @@ pub(crate) struct Uplinks {
     felt: BTreeMap<(usize, usize), u8>,
     /// The indices of the links of each uplink.
     groups: Vec<Vec<usize>>,
-    /// For each link that our load has jammed together with others, the rates that all of them delivered in the last such jam.
+    /// For each link that our load has jammed together with others, the rates that all of them delivered in the last
+    /// such jam.
     jams: BTreeMap<usize, Vec<(usize, Rate)>>,
 }
 
@@ -89,18 +90,14 @@ impl Uplinks {
         self.compare_queues(now, links);
         self.part_by_queues(now, links);
         let jams = each(links).filter(|(_, link)| now < link.jammed_until).count();
-        let testing = self.test.is_some()
-            || each(links).any(|(_, link)| link.owed_train.is_some() && link.busy_load() > 0.0);
-        for (_, link) in each(links) {
-            (link.beside_jam, link.beside_test) = (jams > usize::from(now < link.jammed_until), testing);
-        }
+        each(links).for_each(|(_, link)| link.beside_jam = jams > usize::from(now < link.jammed_until));
         self.watch_ramps(now, links);
         self.groups.iter().for_each(|members| act_as_one(now, members, links));
         let (primed, mut waiting) = (std::mem::take(&mut self.primed), false);
         for index in (self.last + 1..links.len()).chain(0..links.len().min(self.last + 1)) {
             let Some(link) = links[index].as_mut().map(L::as_mut) else { continue };
             link.buy_filler(now, allowances, late);
-            link.serve_trial(now, allowances, late);
+
             if !link.wants_train(now) {
                 continue;
             }
@@ -181,7 +178,7 @@ impl Uplinks {
         for &(index, sample, noise) in &jammed {
             let beside = jammed.iter().filter(|it| meet_one_queue(&sample, &it.1, noise));
             let jam: Vec<_> = beside.map(|it| (it.0, it.1.delivered())).collect();
-            if jam.len() > 1 && at(links, index).bottleneck.limit.is_some_and(|it| !it.is_shared()) {
+            if jam.len() > 1 && at(links, index).bottleneck.limit().is_some_and(|it| !it.is_shared()) {
                 self.jams.extend(jam.iter().map(|it| (it.0, jam.clone())));
             }
         }
@@ -192,7 +189,7 @@ impl Uplinks {
         let has_outgrown = |&(&index, jam): &(&usize, &Vec<(usize, Rate)>)| {
             let bottleneck = &at(links, index).bottleneck;
             let is_over = |rate| jam.iter().any(|&(it, share)| it == index && rate > ALIKE * share);
-            match bottleneck.limit {
+            match bottleneck.limit() {
                 Some(limit) => bottleneck.paces(now) && is_over(limit.available),
                 None => !bottleneck.is_congested(now),
             }
@@ -226,7 +223,7 @@ impl Uplinks {
             let fits =
                 link.bottleneck.line.exactly().map_or(0.0..ROUGHLY * rate, |line| line / ALIKE..ALIKE * line);
             let sharing =
-                link.bottleneck.limit.is_some_and(Limit::is_shared) && ALIKE * sample.delivered() < rate;
+                link.bottleneck.limit().is_some_and(Limit::is_shared) && ALIKE * sample.delivered() < rate;
             if !sharing || now >= link.jammed_until || joined.contains(&first) {
                 continue;
             }
@@ -267,23 +264,28 @@ impl Uplinks {
     /// fills such a bottleneck makes the other links lose packets too. So filler stops as soon as another
     /// link loses, and links that began to lose together with the ramping one are taken to share its uplink.
     fn watch_ramps<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
-        let filling = each(links).any(|(_, link)| link.filler > 0.0);
+        let filling = each(links).any(|(_, link)| link.filler.rate > 0.0 && !link.bottleneck.is_on_trial());
         // Filler that overfills a shallow buffer also keeps out the hellos that would show the loss.
         let is_blind = filling && each(links).any(|(_, link)| link.is_unheard(now));
         let mut hurt = Vec::new();
         for (index, link) in each(links) {
-            if is_blind && link.filler > 0.0 {
+            if is_blind && link.filler.rate > 0.0 {
                 link.bottleneck.interrupt(now);
             }
             link.ramped_at = if link.bottleneck.is_ramping() { Some(now) } else { link.ramped_at };
-            link.beside_filler = if filling && link.filler == 0.0 { Some(now) } else { link.beside_filler };
+            link.beside_filler =
+                if filling && link.filler.rate == 0.0 { Some(now) } else { link.beside_filler };
             hurt.extend(link.hurt_at.filter(|&at| now - at < ANSWERED_WITHIN).map(|at| (index, at)));
         }
         let known = self.felt.len();
         for &(other, other_at) in &hurt {
             let (line, filled) = (at(links, other).bottleneck.line.rate, at(links, other).beside_filler);
             for (index, link) in each(links).filter(|(index, _)| *index != other) {
-                if link.filler > 0.0 && filled.is_some() && other_at > link.bottleneck.acted_at {
+                if link.filler.rate > 0.0
+                    && !link.bottleneck.is_on_trial()
+                    && filled.is_some()
+                    && other_at > link.bottleneck.acted_at
+                {
                     link.bottleneck.interrupt(now);
                 }
                 let is_near = |at: Time| (at - other_at).max(other_at - at) < LAG * 2;
@@ -320,10 +322,9 @@ impl Uplinks {
         let is_whole =
             |old: &&Vec<usize>| groups.iter().any(|new| old.iter().all(|index| new.contains(index)));
         for &index in self.groups.iter().filter(|old| !is_whole(old)).flatten() {
-            let Capacity { bottleneck, own_line, .. } = at(links, index);
-            if !bottleneck.line.exact {
-                *bottleneck = Bottleneck::default();
-                bottleneck.line = *own_line;
+            let link = at(links, index);
+            if !link.bottleneck.line.exact {
+                (link.bottleneck, link.schedule) = Default::default();
             }
         }
         for members in groups.iter().filter(|members| !self.groups.contains(members)) {
@@ -371,7 +372,7 @@ fn act_as_one<L: AsMut<Capacity>>(now: Time, members: &[usize], links: &mut [Opt
         // A link that loses more than the others has a loss of its own, and so makes a poor leader. But a
         // link that is jammed, or whose loss awaits a trial, may be showing the uplink's congestion, and is
         // preferred.
-        let carried: Rate = link.meter.load.offered() * (1.0 - link.detector.loss).powi(16) + 1.0;
+        let carried: Rate = link.meter.load.offered() * ((1.0 - link.detector.loss).powi(16)) + 1.0;
         (
             link.is_up(),
             now < link.jammed_until || link.losing_since.is_some(),
@@ -404,7 +405,8 @@ mod tests {
     fn filler_stops_when_a_busy_link_beside_it_is_no_longer_heard() {
         let now = Time(0) + Span::secs(2);
         let goes_on = |heard| {
-            let mut filling = Capacity { filler: 1e6, ..Capacity::default() };
+            let mut filling = Capacity::default();
+            filling.filler.rate = 1e6;
             filling.bottleneck.start_ramp(Time(0), Limit::exclusive(1e6), Some(2e6));
             let mut busy = Capacity { sent: Some(0), heard, ..Capacity::default() };
             busy.meter.packets = 1000.0;

@@ -22,8 +22,6 @@ pub struct Usage {
     /// A lower figure than `capacity` for grants to fill, if other traffic or an unexplained queue seems to
     /// leave less.
     pub left: Option<Rate>,
-    /// The same for copies whose originals take the link. Its loss does not lower this, as they are there to repair it.
-    pub left_for_copies: Option<Rate>,
     /// The bottleneck's whole rate, other people's traffic included. It is never under `capacity`.
     pub line_rate: Rate,
     /// If false, `capacity` is only a lower bound, and a load above it is no overload.

@@ -19,8 +19,6 @@ use crate::{Span, Time};
 pub(super) const MEMORY: f64 = 300.0;
 /// No longer mean is allowed for. A tunnel whose bursts are longer keeps failing, and is shunned.
 const LONGEST: Span = Span::millis(200);
-/// Bursts next to never take this share of so many samples in a row. A policer does.
-const STEADY: (f64, u64) = (0.1, 6);
 /// A tunnel with no record is feared to have bursts this many times as long as those that it has had.
 const CAUTION: u64 = 6;
 /// The fear is halved by this many samples with loss.
@@ -29,15 +27,11 @@ const HALVED_BY: f64 = 3.0;
 const WATCH: f64 = 30.0;
 /// Loss whose bursts have a longer mean than this is clearly not independent.
 const NOTABLE: Span = Span::millis(4);
-/// Losses within this time may all have one cause that has only just begun.
-const ONE_SPELL: Span = Span::secs(2);
-/// A spell of bursts is over once the chance of so long a pause in it is under this.
-const UNLIKELY: f64 = 0.05;
 /// The share of the time that every tunnel is taken to lose without bursts, so that a lone burst is forgotten.
 const BACKGROUND: f64 = 0.0005;
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Bursts {
+pub(crate) struct LossBursts {
     /// The last two samples, the later one last. Each is judged once the next has come.
     latest: [Option<Sample>; 2],
     /// The seconds that all packets stand for.
@@ -52,22 +46,15 @@ pub(crate) struct Bursts {
     count: f64,
     /// When the first and the last sample with any loss began, since the tunnel last had none for a long time.
     lost_at: Option<[Time; 2]>,
-    /// The number of the latest samples that have each lost a [`STEADY`] share.
-    streak: u64,
-    /// Packets have been lost that were too sparse to show a burst, and few have passed since.
-    lost_when_idle: bool,
-    /// The tunnel has been without loss for far longer than it used to be.
-    is_over: bool,
     /// Several of the node's tunnels seem to have bursts.
     pub are_common: bool,
 }
 
-impl Bursts {
+impl LossBursts {
     /// Takes a sample, or `None` in place of one whose loss may be our own load's doing.
     pub fn sample(&mut self, next: Option<Sample>) {
         let [before, it] = self.latest;
         self.latest = [it, next];
-        self.streak = if next.is_some_and(|it| it.all.share() > STEADY.0) { self.streak + 1 } else { 0 };
         let (Some(before), Some(it), Some(next)) = (before, it, next) else { return };
         // A fault that picks packets by their shape would pass for a burst whenever the mix of shapes changes.
         let Tally { packets, lost } = it.all - it.padding - it.data.scaled(it.data.is_all_lost().into());
@@ -86,12 +73,6 @@ impl Bursts {
         if lost > 0.0 {
             self.lost_at.get_or_insert([it.began; 2])[1] = it.began;
         }
-        let chance = |[first, last]: [Time; 2]| {
-            ((last - first).as_secs() / (it.ended() - first).as_secs()).powf(self.count - 1.0)
-        };
-        self.is_over = self.count > 1.5 && is_dense && self.lost_at.is_some_and(|at| chance(at) < UNLIKELY);
-        self.lost_when_idle |= lost > 0.0 && !is_dense;
-        self.lost_when_idle &= self.dark > 4.0 * BACKGROUND * self.watched;
     }
 
     /// The mean length of the bursts that the tunnel has had. It is about zero if packets are lost independently.
@@ -100,34 +81,23 @@ impl Bursts {
         Span((1e6 * (self.together / (2.0 * dark))) as u64).min(LONGEST)
     }
 
-    /// When the tunnel first and last lost packets, if it has bursts or loses them in a way that is yet to be known.
+    /// When the tunnel first and last lost packets, if it has bursts.
     pub fn likely_at(&self) -> Option<[Time; 2]> {
-        self.lost_at
-            .filter(|_| !self.is_over)
-            .filter(|_| self.seen() > NOTABLE || self.lost_when_idle && self.record < 2.0 * HALVED_BY)
-    }
-
-    /// Whether the tunnel had lost packets well before now, or others beside it have bursts.
-    pub fn are_possible(&self, now: Time) -> bool {
-        self.are_common || self.lost_at.is_some_and(|[first, _]| now - first > ONE_SPELL)
+        self.lost_at.filter(|_| self.seen() > NOTABLE)
     }
 
     /// The mean lengths of burst to allow for before a silence makes the link suspect, and before it suspends it.
     pub fn allowances(&self) -> [Span; 2] {
-        match (self.are_common, if self.is_over { 0.0 } else { self.count }) {
+        match (self.are_common, self.count) {
             (true, 0.5..) => [self.feared(); 2],
             (true, _) => [self.seen(), self.feared()],
-            // A few outages of one tunnel often come before its death. So suspicion allows only for what is sure of them.
+            // A few outages of one tunnel often come before its death. So suspicion allows only for what is sure of
+            // them.
             (false, count @ 1.5..) => {
                 [self.seen() - Span((self.seen().0 as f64 / count.sqrt()) as u64), self.feared()]
             }
             _ => [Span::ZERO; 2],
         }
-    }
-
-    /// The mean length of the bursts that could explain the latest loss, in place of a policer.
-    pub fn excuse(&self) -> Span {
-        if self.streak < STEADY.1 { self.allowances()[1] } else { Span::ZERO }
     }
 
     /// The longest mean that the tunnel's bursts may plausibly have.

@@ -1,7 +1,7 @@
 //! Estimates the share that a series of packets loses, and decides what to announce of it.
 //!
 //! The estimate is the mean since the loss last changed in a step. The square root of a mean of `n` independent
-//! trials has a standard error of `1 / 2√n` whatever the loss, so all comparisons are made between roots.
+//! draws has a standard error of `1 / 2√n` whatever the loss, so all comparisons are made between roots.
 //!
 //! - What is announced is the loss that is *sure*: the mean less two errors. So two tunnels differ in cost only
 //!   by what chance cannot explain.
@@ -14,9 +14,9 @@ use super::bursts::MEMORY;
 use super::evidence::{Evidence, SURE};
 use super::levels::{DARK, FAILURE, TOLERATED, VERY_LOSSY};
 use crate::Span;
-use crate::link::sample::{Tally, USUAL_LENGTH};
+use crate::link::sample::Tally;
 
-/// The mean covers no more trials than include this many losses. At a loss of one half its error is then 0.02.
+/// The mean covers no more draws than include this many losses. At a loss of one half its error is then 0.02.
 const LOSSES_KEPT: f64 = 250.0;
 /// The figure that starts an estimate counts as at most this many losses. It was picked for being high, so
 /// later packets should soon outweigh it.
@@ -25,8 +25,6 @@ const FIRST_LOSSES: f64 = 8.0;
 const PROOF: f64 = 300.0;
 /// Once this many of those have passed, their size has, and padding may be small. More of it then fits the budget.
 const SIZE_PROVEN: f64 = 20.0;
-/// After a relapse, the next improvement must last for this long. A fault that comes and goes then draws no traffic back.
-const AFTER_RELAPSE: Span = Span::millis(2500);
 /// The least change of the announced loss's root. Every change is news to the whole network.
 const LEAST_CHANGE: f64 = 0.015;
 
@@ -42,11 +40,7 @@ pub(super) struct Estimate {
     /// The loss has stepped down, and fewer than [`PROOF`] packets have been sent since.
     pub is_falling: bool,
     /// The last step was down. The bursts before it say little about those since.
-    has_stepped_down: bool,
-    /// A heavy loss has come back after a step down, before the link was sound again.
-    has_relapsed: bool,
-    /// The time that `better` covers.
-    better_for: Span,
+    pub has_stepped_down: bool,
     /// The announced loss.
     pub loss: f64,
 }
@@ -71,9 +65,7 @@ impl Estimate {
     /// Starts again from packets that have surely lost more than those before them. After a failure there is no time
     /// to be sure how much, so their own share is announced.
     pub fn step_up(&mut self, seen: Evidence, is_failure: bool, burst: Span) {
-        let is_relapse = self.has_stepped_down && seen.share() >= VERY_LOSSY;
-        let has_relapsed = self.loss > TOLERATED && (self.has_relapsed || is_relapse);
-        *self = Self { has_relapsed, ..Self::of(seen.share()) };
+        *self = Self::of(seen.share());
         if !is_failure && seen.share() < VERY_LOSSY {
             (self.mean, self.loss) = (seen, 0.0);
             self.revise(burst);
@@ -84,7 +76,7 @@ impl Estimate {
     pub fn add(&mut self, it: Evidence, length: Span, burst: Span) {
         let sum = self.mean.scaled((-length.as_secs() / MEMORY).exp()).pool(it, burst);
         let better = self.better.pool(it, burst);
-        self.mean = sum.scaled(LOSSES_KEPT / sum.trials(burst).lost.max(LOSSES_KEPT));
+        self.mean = sum.scaled(LOSSES_KEPT / sum.draws(burst).lost.max(LOSSES_KEPT));
         let is_better =
             self.loss > 0.0 && better.share() < self.before.midpoint(TOLERATED.min(self.before / 2.0));
         self.better = better;
@@ -92,9 +84,7 @@ impl Estimate {
         if !is_better {
             (self.better, self.before) = (Evidence::default(), self.loss.max(self.mean.share()));
         }
-        self.better_for = if is_better { self.better_for + length.max(USUAL_LENGTH) } else { Span::ZERO };
-        self.has_relapsed &= self.loss > TOLERATED;
-        if self.improvement(burst) >= SURE && (!self.has_relapsed || self.better_for >= AFTER_RELAPSE) {
+        if self.improvement(burst) >= SURE {
             (self.mean, self.is_falling, self.before) = (std::mem::take(&mut self.better), true, 0.0);
             self.has_stepped_down = true;
             self.loss = self.loss.min(self.at_most(burst));
@@ -111,7 +101,7 @@ impl Estimate {
 
     /// The root of the mean, and its standard error.
     fn root(&self, burst: Span) -> (f64, f64) {
-        (self.mean.share().sqrt(), 0.5 / self.mean.trials(burst).packets.max(1.0).sqrt())
+        (self.mean.share().sqrt(), 0.5 / self.mean.draws(burst).packets.max(1.0).sqrt())
     }
 
     /// The most that the loss may be.
@@ -169,7 +159,7 @@ impl Estimate {
     }
 
     /// Whether more packets are needed to show on which side of one half a heavy loss lies.
-    pub fn is_rough(&self, burst: Span) -> bool {
+    fn is_rough(&self, burst: Span) -> bool {
         self.loss >= VERY_LOSSY
             && self.mean.weight(0.5, burst) < SURE
             && self.mean.tally.lost < 0.9 * LOSSES_KEPT

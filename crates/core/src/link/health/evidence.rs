@@ -1,4 +1,4 @@
-//! Weighs counts of packets by the number of independent trials that they amount to.
+//! Weighs counts of packets by the number of independent draws that they amount to.
 
 use std::ops::{Add, Sub};
 
@@ -6,7 +6,7 @@ use crate::Span;
 use crate::link::sample::{Tally, USUAL_LENGTH};
 
 /// The weight of evidence that counts as sure, as the natural logarithm of the odds against chance. Against
-/// an allowed 1%, it takes 3 trials at total loss, 24 at 20%, and 2,600 at 2%.
+/// an allowed 1%, it takes 3 draws at total loss, 24 at 20%, and 2,600 at 2%.
 pub(super) const SURE: f64 = 10.0;
 /// Packets that follow each other within about this time share their fate on any line.
 const SHORTEST_BURST: Span = Span(500);
@@ -32,9 +32,9 @@ impl Evidence {
         Self { tally: self.tally.scaled(factor), crowding: self.crowding * factor }
     }
 
-    /// The independent trials that would show the share as precisely, if loss comes in bursts of this mean length.
+    /// The independent draws that would show the share as precisely, if loss comes in bursts of this mean length.
     /// All the packets within twice that length count as one.
-    pub fn trials(self, burst: Span) -> Tally {
+    pub fn draws(self, burst: Span) -> Tally {
         self.thinned(burst).tally
     }
 
@@ -43,18 +43,18 @@ impl Evidence {
         self.scaled(1.0 / (1.0 + 2.0 * burst.max(SHORTEST_BURST).as_secs() * rate))
     }
 
-    /// The sum of the two, in which each weighs as much as its trials. In a plain sum, a second of heavy traffic
+    /// The sum of the two, in which each weighs as much as its draws. In a plain sum, a second of heavy traffic
     /// would outweigh hours of beats.
     pub fn pool(self, other: Self, burst: Span) -> Self {
-        let trials = self.thinned(burst) + other.thinned(burst);
-        trials.scaled((self + other).tally.packets / trials.tally.packets.max(f64::MIN_POSITIVE))
+        let draws = self.thinned(burst) + other.thinned(burst);
+        draws.scaled((self + other).tally.packets / draws.tally.packets.max(f64::MIN_POSITIVE))
     }
 
     /// The natural logarithm of how much better the packets' own share explains them than `expected` does. It is
-    /// the number of trials times the Kullback-Leibler divergence of the two shares.
+    /// the number of draws times the Kullback-Leibler divergence of the two shares.
     pub fn weight(self, expected: f64, burst: Span) -> f64 {
         let part = |seen: f64, expected: f64| if seen > 0.0 { seen * (seen / expected).ln() } else { 0.0 };
-        self.trials(burst).packets * (part(self.share(), expected) + part(1.0 - self.share(), 1.0 - expected))
+        self.draws(burst).packets * (part(self.share(), expected) + part(1.0 - self.share(), 1.0 - expected))
     }
 }
 

@@ -15,7 +15,7 @@ use crate::{Span, Time};
 const OUTAGE: usize = 3;
 /// The most samples that are kept, which is about a minute of them.
 const MOST_SAMPLES: usize = 300;
-/// How many trials from before the loss are remembered, to tell new loss from loss that was always there.
+/// How many draws from before the loss are remembered, to tell new loss from loss that was always there.
 const HISTORY: f64 = 400.0;
 /// Loss may have begun before the first packet was lost, by the time in which this many losses were to be
 /// expected. Longer runs of luck are rare.
@@ -23,7 +23,7 @@ const LUCK: f64 = 3.0;
 
 /// A finding that a series loses more than is allowed.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Finding {
+pub(super) struct Proof {
     /// The packets since the loss began.
     pub seen: Evidence,
     /// The earliest that the loss is likely to have begun, if the series was surely better until then.
@@ -45,14 +45,14 @@ pub(super) struct Onset {
 
 impl Onset {
     /// Takes the sample that began at `since`, on a link whose bursts have this mean length.
-    pub fn sample(&mut self, since: Time, it: Evidence, allowed: f64, burst: Span) -> Option<Finding> {
+    pub fn sample(&mut self, since: Time, it: Evidence, allowed: f64, burst: Span) -> Option<Proof> {
         if it.tally.packets == 0.0 {
             return None;
         }
         self.total = self.total + it;
         if self.total.share() <= allowed {
             let history = self.history + self.total;
-            self.history = history.scaled(HISTORY / history.trials(burst).packets.max(HISTORY));
+            self.history = history.scaled(HISTORY / history.draws(burst).packets.max(HISTORY));
             self.last_sound = [self.last_sound[1], (since, it)];
             self.forget_suspicion();
             return None;
@@ -63,7 +63,7 @@ impl Onset {
         }
         self.samples.push_back((since, it));
         let (start, seen) = (it.tally.lost > 0.0).then(|| self.likeliest_start(allowed, burst))??;
-        Some(Finding { seen, changed_at: self.changed_at(start, seen, burst) })
+        Some(Proof { seen, changed_at: self.changed_at(start, seen, burst) })
     }
 
     /// Finds the sample in which the loss most likely began, if the evidence is sure. Returns its index, and
@@ -75,7 +75,7 @@ impl Onset {
         for (index, &(_, it)) in self.samples.iter().enumerate().rev() {
             let outage = self.samples.range(index + 1..).take(if black { 0 } else { OUTAGE - 1 });
             let outage = outage.fold(it, |sum, &(_, it)| sum + it);
-            worst = if outage.trials(burst).lost > worst.trials(burst).lost { outage } else { worst };
+            worst = if outage.draws(burst).lost > worst.draws(burst).lost { outage } else { worst };
             let lasting = later + it - worst;
             if lasting.share() > allowed && lasting.weight(allowed, burst) >= best.0 {
                 best = (lasting.weight(allowed, burst), Some((index, later)));
@@ -91,7 +91,7 @@ impl Onset {
         let luck = Span(((last - earlier).0 as f64 * LUCK / seen.share() / it.tally.packets.max(1.0)) as u64);
         let began = if start == 0 { last } else { self.samples[start - 1].0 };
         // The lengths of bursts vary, so a few long ones in a row are far likelier than their mean suggests.
-        let steady = (before.trials(burst * 2) + seen.trials(burst * 2)).share();
+        let steady = (before.draws(burst * 2) + seen.draws(burst * 2)).share();
         let weight = before.weight(steady, burst * 2) + seen.weight(steady, burst * 2);
         (before.share() < seen.share() / 4.0 && weight >= SURE)
             .then_some(Time(began.0.saturating_sub(luck.0)))
@@ -125,7 +125,7 @@ impl Onset {
 
     /// Whether chance is already a poor explanation, so that it is worth many more packets to be sure.
     pub fn is_likely(&self, allowed: f64, burst: Span) -> bool {
-        self.total.trials(burst).lost >= OUTAGE as f64 && self.total.weight(allowed, burst) >= SURE / 5.0
+        self.total.draws(burst).lost >= OUTAGE as f64 && self.total.weight(allowed, burst) >= SURE / 5.0
     }
 
     /// The share that has been lost while the series was suspect, leaving out the worst sample.
@@ -142,7 +142,7 @@ mod tests {
 
     /// Feeds samples of `packets` with these losses. Returns the index of the first that brings a finding,
     /// and the finding.
-    fn first(packets: f64, lost: impl IntoIterator<Item = u32>) -> Option<(u64, Finding)> {
+    fn first(packets: f64, lost: impl IntoIterator<Item = u32>) -> Option<(u64, Proof)> {
         let mut onset = Onset::default();
         let mut sample = |at, lost: u32| {
             onset.sample(

@@ -13,8 +13,8 @@
 //! | 5 to 12 | has a hole. A loss of 50 to 55% ranks with the widest, as it may really be just under half | small packets |
 //! | 16 or more | loses from 55% | little |
 //!
-//! A path that its ingress has found dark from end to end has no price, since only that ingress knows. Its flows leave it
-//! for any path whose tunnels each cost less than [`FAILED`] for packets of their size.
+//! A path that its ingress has found dark from end to end has no price, since only that ingress knows. Its flows
+//! leave it for any path whose tunnels each cost less than [`FAILED`] for packets of their size.
 
 use super::levels::{DARK, TOLERATED, VERY_LOSSY};
 use crate::link::LAST_RESORT;
@@ -50,7 +50,7 @@ pub(crate) fn of_loss(loss: f64, distance: Span) -> Metric {
 }
 
 /// The penalty of a link that is barred for this loss. It may yet be sound, so it ranks before any that surely fails.
-pub(super) fn of_bar(loss: f64, distance: Span) -> Metric {
+pub(crate) fn of_bar(loss: f64, distance: Span) -> Metric {
     of_loss(loss, distance).min(FAILED + of_loss(0.5, distance).plain())
 }
 

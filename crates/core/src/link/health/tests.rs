@@ -4,6 +4,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::Metric;
 use crate::link::LAST_RESORT;
 
 const STEP: Span = Span::millis(200);
@@ -37,6 +38,10 @@ impl Tunnel {
         Self { health, now, rng, flows, diagnosis: Diagnosis::Path, padding_bytes: 0, failures: Vec::new() }
     }
 
+    fn penalty(&self) -> Metric {
+        penalty::of_loss(self.health.priced_loss(), Span::ZERO)
+    }
+
     fn step(&mut self, loss: impl Fn(Shape) -> f64) {
         let (since, until) = (self.now, self.now + STEP);
         let mut shapes = vec![Shape::Control; 1 + 8 * usize::from(self.health.beats_wanted())];
@@ -46,7 +51,7 @@ impl Tunnel {
         }
         while self.health.padding_due() < until {
             let size = self.health.shape();
-            self.health.padding_left(self.health.padding_due().max(since), size, size);
+            self.health.padding_left(self.health.padding_due().max(since), size);
             self.padding_bytes += size;
             shapes.push(Shape::Padding(size));
         }
@@ -65,7 +70,9 @@ impl Tunnel {
         }
         self.now = until;
         let sample = Sample { padding, ..sample };
-        self.failures.extend(self.health.sample(until, &sample, self.diagnosis));
+        self.failures.extend(
+            self.health.sample(until, &sample, self.diagnosis, false).and_then(|step| step.failed_at),
+        );
     }
 
     /// The seconds until the link is lossy, or sound, if that is within `most`.
@@ -86,10 +93,10 @@ fn a_black_hole_fails_the_link_for_as_long_as_it_lasts_at_the_cost_of_little_pad
     let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
     assert_eq!(tunnel.until(true, 1, hole), Some(0.4));
     assert_eq!(tunnel.until(false, 1000, hole), None);
-    assert!(tunnel.health.penalty(Span::ZERO) > LAST_RESORT + LAST_RESORT);
+    assert!(tunnel.penalty() > LAST_RESORT + LAST_RESORT);
     assert!(tunnel.padding_bytes < 260 * 1000);
     assert!(tunnel.until(false, 12, |_| 0.0).is_some());
-    assert_eq!(tunnel.health.penalty(Span::ZERO), Metric::ZERO);
+    assert_eq!(tunnel.penalty(), Metric::ZERO);
 }
 
 #[test]
@@ -100,7 +107,8 @@ fn a_failure_that_padding_is_the_first_to_show_is_still_news() {
         let data = Tally { packets: 1000.0, lost: 900.0 * is_dark };
         let padding = Tally { packets: 4.0, lost: 4.0 }.scaled(is_dark);
         let sample = Sample { began, all: data + padding, data, padding, ..Sample::default() };
-        failed = failed.or(health.sample(began + STEP, &sample, Diagnosis::Path));
+        failed = failed
+            .or(health.sample(began + STEP, &sample, Diagnosis::Path, false).and_then(|step| step.failed_at));
     }
     assert!(health.is_lossy() && failed.is_some(), "{failed:?}");
 }
@@ -120,31 +128,10 @@ fn the_penalty_falls_in_steps_as_padding_passes() {
     tunnel.until(true, 1, hole);
     for _ in 0..50 {
         tunnel.step(|_| 0.0);
-        penalties.push(tunnel.health.penalty(Span::ZERO));
+        penalties.push(tunnel.penalty());
     }
     penalties.dedup();
     assert!((4..=6).contains(&penalties.len()) && penalties.is_sorted_by(|a, b| a > b), "{penalties:?}");
-}
-
-#[test]
-fn padding_that_misleads_is_believed_later_each_time() {
-    let users_only = |shape| f64::from(matches!(shape, Shape::Data(_)));
-    let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
-    for term in [0.0, 30.0, 60.0, 120.0, 240.0, 480.0, 480.0] {
-        assert_eq!(tunnel.until(true, 1, users_only), Some(0.4));
-        let away = tunnel.until(false, 1000, users_only).unwrap();
-        assert!((term..term + 12.0).contains(&away), "{away} s");
-    }
-}
-
-#[test]
-fn a_hole_that_comes_back_and_shows_in_the_padding_earns_no_such_term() {
-    let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
-    for _ in 0..5 {
-        tunnel.until(true, 1, hole).unwrap();
-        tunnel.until(false, 5, hole);
-        assert!(tunnel.until(false, 12, |_| 0.0).is_some());
-    }
 }
 
 #[test]
@@ -187,28 +174,6 @@ fn a_steady_loss_of_large_packets_is_not_cleared_by_small_padding() {
 }
 
 #[test]
-fn padding_finds_the_size_of_small_packets_that_are_lost_among_large_ones() {
-    let mut health = Health::default();
-    for step in 0..300 {
-        let now = Time(0) + STEP * step;
-        let (pads, size) = (health.padding_due() <= now, health.shape());
-        if pads {
-            health.padding_left(now, size, size);
-        }
-        let padding = Tally { packets: pads.into(), lost: (pads && (250..350).contains(&size)).into() };
-        let mut sample = Sample { began: now, all: padding, padding, ..Sample::default() };
-        if !health.is_lossy() {
-            assert!(step < 10, "the link was not found lossy, or was cleared at step {step}");
-            (sample.lost_size, sample.lost_size_by_count) = (Some(960), Some(288));
-            (sample.all, sample.data) =
-                (padding + Tally { packets: 130.0, lost: 10.0 }, Tally { packets: 130.0, lost: 3.0 });
-        }
-        health.sample(now + STEP, &sample, Diagnosis::Path);
-    }
-    assert!(health.loss() > 0.5, "{health:?}");
-}
-
-#[test]
 fn loss_under_one_in_a_hundred_costs_nothing_and_little_padding() {
     for (loss, rate) in [(0.001, 1000.0), (0.008, 1000.0), (0.008, 10.0)] {
         let mut tunnel = Tunnel::new(&[(500, rate)]);
@@ -242,6 +207,7 @@ fn heavy_loss_is_found_from_one_long_sample_and_a_short_outage_is_not() {
             Time(0),
             &Sample { length: Span::millis(ms), all, ..Sample::default() },
             Diagnosis::Path,
+            false,
         );
         health.is_lossy()
     };
@@ -261,9 +227,9 @@ fn a_black_hole_that_becomes_mere_loss_soon_ceases_to_be_a_failure() {
     let mut tunnel = Tunnel::new(&[(1200, 1000.0)]);
     tunnel.until(true, 1, hole);
     assert_eq!(tunnel.until(false, 60, hole), None);
-    assert!(tunnel.health.penalty(Span::ZERO) > FAILED);
+    assert!(tunnel.penalty() > FAILED);
     assert_eq!(tunnel.until(false, 5, |shape| 0.2 * hole(shape)), None);
-    assert!(tunnel.health.penalty(Span::ZERO) < FAILED);
+    assert!(tunnel.penalty() < FAILED);
 }
 
 #[test]
@@ -272,7 +238,7 @@ fn loss_a_little_under_and_a_little_over_one_half_are_told_apart_in_seconds() {
         for seed in 0..20 {
             let mut tunnel = Tunnel { rng: ChaCha8Rng::seed_from_u64(seed), ..Tunnel::new(&[(500, 50.0)]) };
             (0..35).for_each(|_| tunnel.step(|shape| loss * hole(shape)));
-            assert_eq!(tunnel.health.penalty(Span::ZERO) > FAILED, dark, "{loss}, seed {seed}");
+            assert_eq!(tunnel.penalty() > FAILED, dark, "{loss}, seed {seed}");
         }
     }
 }
@@ -282,7 +248,7 @@ fn slight_loss_that_turns_into_a_black_hole_is_noticed_without_data() {
     let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
     tunnel.until(true, 6, |_| 0.05).unwrap();
     tunnel.until(false, 4, hole);
-    assert!(tunnel.health.penalty(Span::ZERO) > FAILED);
+    assert!(tunnel.penalty() > FAILED);
 }
 
 #[test]
@@ -322,11 +288,11 @@ fn nor_does_it_explain_a_loss_of_only_just_over_half() {
 /// Whether a paced link is found lossy within 8 s of congestion. Each sample has 100 packets of data, of which these
 /// numbers are `lost` in turn, and so many `hellos` that pass.
 fn is_lossy_under_a_pace(lost: &[f64], hellos: f64) -> bool {
-    let mut health = Health { is_paced: true, ..Health::default() };
+    let mut health = Health::default();
     for (step, &lost) in (0..40).zip(lost.iter().cycle()) {
         let (data, all) = (Tally { packets: 100.0, lost }, Tally { packets: 100.0 + hellos, lost });
         let sample = Sample { began: Time(0) + STEP * step, length: STEP, all, data, ..Sample::default() };
-        health.sample(sample.ended(), &sample, Diagnosis::Congestion);
+        health.sample(sample.ended(), &sample, Diagnosis::Congestion, true);
     }
     health.is_lossy()
 }
@@ -371,9 +337,9 @@ fn a_black_hole_that_ends_with_an_outage_and_leaves_some_loss_is_soon_no_last_re
         let (all, length) = (Tally { packets: 1000.0, lost: 990.0 }, Span::secs(20));
         let outage = Sample { began: tunnel.now, length, all, ..Sample::default() };
         tunnel.step(|_| 0.0);
-        tunnel.health.sample(tunnel.now, &outage, Diagnosis::Path);
+        tunnel.health.sample(tunnel.now, &outage, Diagnosis::Path, false);
         tunnel.until(false, 10, |_| loss);
-        assert!(tunnel.health.penalty(Span::ZERO) < LAST_RESORT, "at {loss}: {}", tunnel.health.loss());
+        assert!(tunnel.penalty() < LAST_RESORT, "at {loss}: {}", tunnel.health.loss());
     }
 }
 
