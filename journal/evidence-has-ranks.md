@@ -38,3 +38,23 @@ Sparing `high` traffic was dropped on paper: it leaves games without a class, an
 - On a full line with a shallow buffer the cars displace data and pass. Of 600 seeds of `hosts`, 34 had a severely stuck flow against 26. The train is now used only under a quarter of the line's rate.
 - An overloaded far host drops data and reads the cars, so its limit was never found. A train that loses nothing now settles nothing, and the next loss gets the usual trial.
 - A hello that left in the same microsecond as another, before and after the cars, had the same stamp. The cars then seemed lost.
+
+## Stalls taught a shallow bucket (bug 1319)
+
+On a busy host flows still went back into a shaper, once in five runs, even with a true `bandwidth`. Reading the code gave two ways. Every trial told the bucket that it had run dry, and a bucket that runs dry with little drawn is shallow. So a trial that a stall had begun lowered the depth to 40 ms, and the next ramp or train outlasted that. And a stall could set a lower limit in place of the true one, whose refutation then left none.
+
+Now only ramps measure the bucket: two must spend about as much, each while the model still has far more saved. A ramp with filler must outlast the whole depth. And a limit that a lower one replaced stands again when that is refuted.
+
+**A wrong guess.** At first each ramp assumed a full bucket. Two ramps soon after the overload found it nearly empty, agreed, and made a bucket of 5 s seem shallow.
+
+Ramps now measure it at any sign, and not only at a loss, so a raised shaper of 60 Mbit/s is found within a minute. Starting the creep sooner was dropped on paper: each time that it meets a limit which still holds, the flows lose about 3% for their hold.
+
+## A trial sends more first (bug 1318)
+
+The train needed a line that was three quarters idle, so games on half of 3 Mbit/s were still cut, at a p99 of 70 ms. The trial now adds up to a quarter of the load as filler, within what the line has to spare, and compares the shares that are lost. That makes no queue, sees data that the filler displaces, and needs no train of its own. On real daemons p99 is 10.7 ms.
+
+With few packets the step is a weak test. At 100 packets a second and a loss of 60%, both steps sometimes passed by chance and set a shared limit. A loss without a queue now needs the strongest evidence even where there was a limit.
+
+## Small packets' limits (bug 1179)
+
+A limit notes the size of the packets that met it, and paces no packets that are half as large again. That replaced a rule which tested a limit sooner after the load had fallen.
