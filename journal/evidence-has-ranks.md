@@ -41,7 +41,7 @@ Sparing `high` traffic was dropped on paper: it leaves games without a class, an
 
 ## Stalls taught a shallow bucket (bug 1319)
 
-On a busy host flows still went back into a shaper, once in five runs, even with a true `bandwidth`. Reading the code gave two ways. Every trial told the bucket that it had run dry, and a bucket that runs dry with little drawn is shallow. So a trial that a stall had begun lowered the depth to 40 ms, and the next ramp or train outlasted that. And a stall could set a lower limit in place of the true one, whose refutation then left none.
+On a busy host flows still went back into a shaper, once in five runs, even with a true `bandwidth`. Reading the code gave two ways, and neither was caught in a trace of that run. Every trial told the bucket that it had run dry, and a bucket that runs dry with little drawn is shallow. So a trial that a stall had begun lowered the depth to 40 ms, and the next ramp or train outlasted that. And a stall could set a lower limit in place of the true one, whose refutation then left none.
 
 Now only ramps measure the bucket: two must spend about as much, each while the model still has far more saved. A ramp with filler must outlast the whole depth. And a limit that a lower one replaced stands again when that is refuted.
 
@@ -51,7 +51,7 @@ Ramps now measure it at any sign, and not only at a loss, so a raised shaper of 
 
 ## A trial sends more first (bug 1318)
 
-The train needed a line that was three quarters idle, so games on half of 3 Mbit/s were still cut, at a p99 of 70 ms. The trial now adds up to a quarter of the load as filler, within what the line has to spare, and compares the shares that are lost. That makes no queue, sees data that the filler displaces, and needs no train of its own. On real daemons p99 is 10.7 ms.
+The train needed a line that was three quarters idle, so games on half of 3 Mbit/s were still cut, at a p99 of 70 ms. The trial now adds up to a quarter of the load as filler, within what the line has to spare, and compares the shares that are lost. That makes no queue, sees data that the filler displaces, and needs no train of its own. On real daemons p99 was 9.2 and 10.7 ms in two runs.
 
 With few packets the step is a weak test. At 100 packets a second and a loss of 60%, both steps sometimes passed by chance and set a shared limit. A loss without a queue now needs the strongest evidence even where there was a limit.
 

@@ -28,4 +28,16 @@ These were on the list to delete, and stay:
 
 **A wrong guess.** Two rules that start ramps for TCP passed every simulated test and the search when they were off. On real daemons TCP then got 12.7 of 19.3 Mbit/s after a dip of its line, and 9.7 of 13 on a varying one. They are back, and have a test. So the simulator's silence does not show that a rule is idle.
 
-**The aim was missed.** The deleted rules were three to twenty lines each, and stalls, the new evidence and the types took back most of that. What is left are mechanisms that a promise or a feature needs: trains, trials, ramps, uplinks, the two hosts' limits, the clocks, the operator's measurements. Another third can go only with some of those.
+**What it cost.** The table counts the seeds that broke any promise, and in brackets those that flapped. The last column is from just before two small fixes.
+
+| family, seeds | 0.4.1 | before | after |
+|---|---|---|---|
+| `hosts`, 1,200 | 116 (27) | 101 (25) | 114 (38) |
+| `faults`, 600 | | 25 (1) | 29 (5) |
+| `peak`, 600 | | 187 (57) | 192 (58) |
+
+The flaps may be a real worsening. All of the rise in `hosts` is in its first 600 seeds, the traces showed no common cause, and builds that differ in one idle rule spread almost as widely. Twelve reference scenarios are alike, and `site-uplinks` has a mean excess of 0.5 ms against 1.8.
+
+One stored network is stuck in 4 of 120 draws before the change and 5 after it, although its test allows one in 400. The test passes only while its first 20 draws are clean. One cause is mended: a trial counted a sample from the tick before its pace was set. The others come from jitter.
+
+**The aim was missed.** `link/` has about 6,390 lines and 373 numbers. The deleted rules were three to twenty lines each, and stalls, the new evidence and the types took back most of that. What is left are mechanisms that a promise or a feature needs: trains, trials, ramps, uplinks, the two hosts' limits, the clocks, the operator's measurements. Another third can go only with some of those.

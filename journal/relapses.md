@@ -19,6 +19,8 @@
 - Silences during a heavy loss counted at first. The pings then kept a narrow line lossy.
 - Shunning after two spells of any loss would have sent games 300 ms round a loss of 5%. Only a loss of a quarter counts as an outage.
 
+On real daemons the games now have a p99 of 14 ms, against 122 before, in one run of each.
+
 **The bar for a load is gone.** A new policer that dropped over half was taken for a failure. Its tunnel was barred for a minute, and the load offered again to acquit it. Such a loss now gets a trial like any other, as a trial that first sends more does no harm. What fits then stays on the tunnel. That mended two known issues.
 
 **Left.** A tunnel that drops one port, and passes padding, still draws its traffic back after each term.
