@@ -63,7 +63,9 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Relief among many small senders](many-small-senders.md)
 - [Correcting a hasty placement](correcting-haste.md)
 - [Two causes of the search's failures of Locality and Repair](deferred-paths-and-paced-loss.md)
-- [Checking paths from end to end (bugs 298 and 161)](paths-end-to-end.md)
+- [Checking paths from end to end (bugs 298 and 161)](paths-end-to-end.md), and [one table of what to avoid](one-table-of-what-to-avoid.md)
+- [Which rules of the ingress and the owner earn their place](rules-of-the-ingress.md)
+- [Bug 1317: catching up by priority](catching-up-by-priority.md)
 - [Classes](classes.md), and [who gets the short path](priority-and-the-short-path.md) (bugs 1160 and 1161)
 - [Bug 1167: flows that are larger than any line](bug-1167-flows-larger-than-any-line.md)
 - [Bug 1163: a relay that zeroes bytes](bug-1163-relay-that-zeroes-bytes.md)

@@ -1,6 +1,6 @@
 //! [`Node`] lends the rest of a router to the owner and the ingress, for the length of one call.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use crate::link::{Allowances, Link};
@@ -187,13 +187,29 @@ impl Node<'_> {
         self.scratch.typical
     }
 
-    /// Our flows to `dest`, the heaviest first, each with the path that its next packet will take.
+    /// Our running flows to `dest`, the heaviest first, each with the path that its next packet will take.
     pub fn flows(&mut self, dest: NodeId) -> Vec<Flow> {
-        let (all, detours) = (self.all_flows(), self.vector.table.detours(dest));
-        let path = |flow: &Flow| detours.map_or(PathId::VECTOR, |it| it.path_of(flow.id, flow.path).0);
+        let all = self.all_flows();
         let own =
             all[all.partition_point(|flow| flow.dest < dest)..].iter().take_while(|flow| flow.dest == dest);
-        own.map(|flow| Flow { path: path(flow), ..*flow }).collect()
+        own.map(|&flow| self.on_next_path(flow)).collect()
+    }
+
+    /// The same for those that are between two of their bursts.
+    pub fn paused_flows(&mut self, dest: NodeId) -> Vec<Flow> {
+        let running = BTreeSet::from_iter(self.flows(dest).iter().map(|flow| flow.id));
+        let paused = self.ended_to(dest).into_iter().filter_map(|ended| ended.paused);
+        paused.filter(|flow| !running.contains(&flow.id)).map(|flow| self.on_next_path(flow)).collect()
+    }
+
+    /// The running flows to `dest`, and then the paused ones.
+    pub fn living_flows(&mut self, dest: NodeId) -> Vec<Flow> {
+        [self.flows(dest), self.paused_flows(dest)].concat()
+    }
+
+    fn on_next_path(&self, flow: Flow) -> Flow {
+        let detours = self.vector.table.detours(flow.dest);
+        Flow { path: detours.map_or(PathId::VECTOR, |detours| detours.path_of(flow.id, flow.path).0), ..flow }
     }
 
     /// Sends a notice from this node, which may be to itself.

@@ -108,6 +108,8 @@ impl StreamMeter for Readings<'_> {
         let [(packets, silence), _] =
             self.meters.read().streams.flow(self.now, node_id(self.node), dest, flow.digest())?;
         let ticks = self.meters.sent(self.now, self.node, (dest, flow)).map_or(1, |sent| sent.ticks);
+        let ticks =
+            self.meters.read().streams.ticks_with_packets(node_id(self.node), dest, flow.digest(), ticks);
         Some(FlowSent { packets, last_packet: Time(self.local.0.saturating_sub(silence / 1000)), ticks })
     }
 

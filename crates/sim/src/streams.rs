@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use neap_core::{FlowId, NodeId, PathTest, StreamCount, StreamId};
+use neap_core::{FlowId, FlowSent, NodeId, PathTest, StreamCount, StreamId};
 use neap_scenario::{FlowIx, Nanos, SECOND};
 use rustc_hash::FxHashMap;
 
@@ -145,6 +145,13 @@ impl Streams {
             intact: arrived.at(now) as u32,
         };
         self.totals.between(ingress, [dest; 2]).map(count).collect()
+    }
+
+    /// Of the ticks in which a flow's fluid has run, those that would have had a whole packet.
+    pub fn ticks_with_packets(&self, ingress: NodeId, dest: NodeId, digest: u16, ticks: u64) -> u64 {
+        let micro_pps = self.flows[self.by_digest[&(ingress, dest, digest)]].ends[0].micro_pps;
+        let gap = 1_000_000_000_000_u64.checked_div(micro_pps * FlowSent::TICK.0).unwrap_or(0).clamp(1, 64);
+        ticks & (0..64).step_by(gap as usize).fold(0, |mask, ago| mask | 1 << ago)
     }
 
     /// For each end of a flow: its packets so far, and the time since the last.

@@ -25,7 +25,7 @@ impl Baselines {
         while let Some(old) = self.loads.first_entry().filter(|it| now - it.key().0 > node.vector.law.hold) {
             old.remove();
         }
-        let since = std::mem::replace(&mut self.noted_until, Time(now.0.saturating_sub(METERED_WITHIN.0)));
+        let since = std::mem::replace(&mut self.noted_until, now - METERED_WITHIN);
         if node.vector.last_switch <= since {
             return;
         }

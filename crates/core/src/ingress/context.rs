@@ -24,6 +24,13 @@ pub(super) const MEND_IS_NEWS: Range<Span> = Span::millis(1200)..Span::millis(42
 /// so that we never act after the window has closed.
 pub(super) const NOTICE_TAKES: Span = Span::secs(1);
 
+/// A wait of under `longest` that differs from one node and destination to the next, so that routes take turns.
+pub(super) fn turn(me: NodeId, dest: NodeId, longest: Span) -> Span {
+    // Multiples of the golden ratio spread any run of ids evenly.
+    let share = dest.0.wrapping_add(me.0.wrapping_mul(0x6a09)).wrapping_mul(0x9e37);
+    longest * share.into() / (u64::from(u16::MAX) + 1)
+}
+
 /// The state that all of this node's routes share.
 #[derive(Clone, Default)]
 pub(crate) struct Context {

@@ -1,132 +1,106 @@
-//! The paths that a route has found dark, and when each is to be tested again.
+//! A route's table of what to avoid: each path that has been found dark, and the kinds of flow that it fails.
+//!
+//! Receipts do not say which tunnel is at fault, so at first all on the path are *suspects*, with the relays between them.
+//! [`PathTest`]s then try the way round each suspect and the dark path itself, in turn. A test that passes clears its tunnels.
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
 use super::steps::{crosses, links, nodes};
 use crate::map::{Graph, Step, Tunnel};
-use crate::{Flow, FlowId, FlowKind, Metric, NodeId, PathId, PathTest, Priority, Service, Time};
+use crate::{Flow, FlowId, FlowKind, Metric, NodeId, PathId, PathTest, Priority, Service, Span, Time};
 
-/// The traffic that a path fails.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Victims {
-    /// It fails all flows of these, and so the new ones too.
-    pub priorities: BTreeSet<Priority>,
-    /// The same holds for these, whose flows were seen to fall silent.
-    #[serde(default)]
-    pub services: BTreeSet<Service>,
-    /// These flows were each seen to fall silent, or else rode the dark stream.
-    pub flows: BTreeSet<FlowId>,
-    /// These arrive, whatever their priority. The next verdict on the path judges them afresh.
-    pub spared: BTreeSet<FlowId>,
-}
+/// A fault is forgotten once none of its flows has run for this long, or a suspect has been out of the map for as long.
+/// A restart of either end takes a tunnel out of the map too, and mends nothing.
+const KEPT_IDLE: Span = Span::secs(60);
+/// A test takes this many packets, and passes if it loses at most two.
+const TEST_PACKETS: f64 = 10.0;
+/// While only some services may test a path, all other flows wait for them. So such a test makes do with the packets of
+/// this time. Too few show no mend, but let the other flows test.
+const SERVICES_TEST_FOR: Span = Span::secs(10);
 
-impl Victims {
-    pub const MOST_SERVICES: usize = 64;
-
-    pub fn kinds(&self) -> impl Iterator<Item = FlowKind> {
-        let services = self.services.iter().copied().map(FlowKind::Service);
-        services.chain(self.priorities.iter().copied().map(FlowKind::Priority))
-    }
-
-    fn has_kind(&self, kind: FlowKind) -> bool {
-        match kind {
-            FlowKind::Service(it) => self.services.contains(&it),
-            FlowKind::Priority(it) => self.priorities.contains(&it),
-        }
-    }
-
-    pub fn has_service_of(&self, flow: &Flow) -> bool {
-        flow.services.is_some_and(|all| all.all().any(|it| self.services.contains(&it)))
-    }
-
-    pub fn is_all(&self) -> bool {
-        self.priorities.len() == Priority::ALL.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.priorities.is_empty() && self.services.is_empty() && self.flows.is_empty()
-    }
-
-    pub fn extend(&mut self, more: Self) {
-        self.priorities.extend(more.priorities);
-        let older: Vec<_> = more.services.difference(&self.services).copied().collect();
-        let room = (4 * Self::MOST_SERVICES).saturating_sub(self.services.len());
-        self.services.extend(older.into_iter().take(room));
-        self.flows.extend(more.flows);
-    }
+pub(super) fn kinds_of(
+    priorities: Vec<Priority>,
+    services: Vec<Service>,
+    flows: Vec<FlowId>,
+) -> impl Iterator<Item = FlowKind> {
+    let services = services.into_iter().map(FlowKind::Service);
+    priorities
+        .into_iter()
+        .map(FlowKind::Priority)
+        .chain(services)
+        .chain(flows.into_iter().map(FlowKind::Single))
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Fault {
-    pub(super) steps: Vec<Step>,
+    pub steps: Vec<Step>,
     /// Never empty.
-    pub(super) suspects: BTreeSet<Tunnel>,
-    pub(super) victims: Victims,
-    pub(super) found: Time,
+    pub suspects: BTreeSet<Tunnel>,
+    pub kinds: BTreeSet<FlowKind>,
+    pub found: Time,
     /// When a flow that would show it was last seen.
-    pub(super) needed: Time,
+    needed: Time,
     /// When the map last had all the suspects.
-    pub(super) mapped: Time,
-    /// The path itself passed its last test.
-    pub(super) mended: bool,
-    pub(super) tests: usize,
+    mapped: Time,
+    /// The path itself passed its last test. It opens again once a hold has passed since the verdict.
+    pub mended: bool,
+    tests: usize,
 }
 
 impl Fault {
-    pub(super) fn new(now: Time, steps: Vec<Step>, victims: Victims) -> Self {
+    pub fn new(now: Time, steps: Vec<Step>, kinds: BTreeSet<FlowKind>) -> Self {
         let suspects = steps.iter().map(|step| step.tunnel).collect();
-        Self { steps, suspects, victims, found: now, needed: now, mapped: now, mended: false, tests: 0 }
+        Self { steps, suspects, kinds, found: now, needed: now, mapped: now, mended: false, tests: 0 }
     }
 
-    pub(super) fn hits(&self, flow: &Flow) -> bool {
-        (self.victims.priorities.contains(&flow.priority) || self.victims.has_service_of(flow))
-            && !self.victims.spared.contains(&flow.id)
-            || self.victims.flows.contains(&flow.id)
+    pub fn hits(&self, flow: &Flow) -> bool {
+        flow.kinds().any(|kind| self.kinds.contains(&kind))
     }
 
-    /// Whether the flow's fate would show if the fault is still there. Others of its priority may never have been hit.
-    fn is_shown_by(&self, flow: &Flow) -> bool {
-        self.hits(flow) && (self.victims.services.is_empty() || self.victims.has_service_of(flow))
+    pub fn hits_all(&self) -> bool {
+        Priority::ALL.into_iter().all(|priority| self.kinds.contains(&FlowKind::Priority(priority)))
     }
 
-    pub(super) fn note_need(&mut self, now: Time, flows: &[Flow]) {
-        if flows.iter().any(|flow| self.is_shown_by(flow)) {
+    /// Whether the fate of such flows would show if the fault is still there. Where services have been seen to suffer,
+    /// other flows of their priority may never have been hit.
+    fn is_shown_by(&self, kind: &FlowKind) -> bool {
+        self.kinds.contains(kind) && !(kind.is_priority() && self.kinds.iter().any(FlowKind::is_service))
+    }
+
+    /// The flows in whose likeness the path is to be tested. One that was seen to suffer is best. Once those have ended,
+    /// it is the new flows of their services, or else of a dark priority.
+    fn witnesses(&self, flows: &[Flow]) -> Vec<FlowKind> {
+        let narrowest = flows.iter().flat_map(Flow::kinds).filter(|kind| self.is_shown_by(kind)).min();
+        let services = Vec::from_iter(self.kinds.iter().copied().filter(FlowKind::is_service));
+        match narrowest {
+            Some(kind) if !kind.is_service() => vec![kind],
+            _ => services,
+        }
+    }
+
+    /// Returns whether the fault is still worth keeping.
+    fn review(&mut self, now: Time, hold: Span, flows: &[Flow], graph: &Graph) -> bool {
+        // Once its services have fallen idle, the other flows that it keeps away may test the path.
+        if now - self.needed >= KEPT_IDLE {
+            self.kinds.retain(|kind| !kind.is_service());
+        }
+        if flows.iter().flat_map(Flow::kinds).any(|kind| self.is_shown_by(&kind)) {
             self.needed = now;
         }
-    }
-
-    /// What to test the path with. A flow that was seen to suffer is best. Once those have ended, it is the new flows of
-    /// their services, or else of a dark priority.
-    pub(super) fn witness(&self, flows: &[Flow]) -> Option<Witness> {
-        let Victims { services, flows: silent, spared, .. } = &self.victims;
-        let fit = flows.iter().copied().filter(|flow| self.is_shown_by(flow));
-        if let flow @ Some(_) = fit.clone().find(|flow| silent.contains(&flow.id)) {
-            return Some(Witness { flow, kinds: Vec::new() });
+        let mut suspects = self.steps.iter().filter(|step| self.suspects.contains(&step.tunnel));
+        if suspects.clone().all(|step| graph.cost(step).is_some()) {
+            self.mapped = now;
         }
-        let flow = fit.max_by_key(|flow| flow.began);
-        let kinds = match services.is_empty() {
-            true => Vec::from_iter(spared.is_empty().then_some(FlowKind::Priority(flow?.priority))),
-            false => services.iter().copied().map(FlowKind::Service).collect(),
-        };
-        Some(Witness { flow, kinds })
-    }
-
-    pub(super) fn is_tested_by(&self, Witness { flow, kinds }: &Witness) -> bool {
-        let is_shown = flow.is_some_and(|it| self.is_shown_by(&it));
-        match kinds[..] {
-            [] => is_shown,
-            [FlowKind::Priority(_)] => {
-                is_shown && self.victims.services.is_empty() && self.victims.spared.is_empty()
-            }
-            _ => kinds.iter().any(|&kind| self.victims.has_kind(kind)),
-        }
+        // A hole that its owner has found is avoided by everyone, and is used again when it has mended.
+        let is_known = suspects.any(|step| graph.holes.contains_key(&step.tunnel));
+        now - self.needed.min(self.mapped) < KEPT_IDLE
+            && !is_known
+            && !(self.mended && now - self.found >= hold)
     }
 
     /// The relays that have suspects on both sides. No test has passed through one, so the node itself may be at fault,
     /// whichever of its tunnels a packet takes.
-    pub(super) fn suspect_relays(&self) -> impl Iterator<Item = NodeId> {
+    pub fn suspect_relays(&self) -> impl Iterator<Item = NodeId> {
         let relays = self
             .steps
             .array_windows()
@@ -134,7 +108,7 @@ impl Fault {
         relays.map(|[inward, _]| inward.to)
     }
 
-    pub(super) fn lies_on(&self, path: &[Step]) -> bool {
+    pub fn lies_on(&self, path: &[Step]) -> bool {
         self.suspects.iter().all(|&tunnel| crosses(path, tunnel))
     }
 
@@ -144,7 +118,7 @@ impl Fault {
     }
 
     /// The path to test next: the way round each suspect in turn while there are several, and the dark path itself.
-    pub(super) fn next_test(&mut self, graph: &Graph, dest: NodeId) -> Vec<Step> {
+    fn next_test(&mut self, graph: &Graph, dest: NodeId) -> Vec<Step> {
         let suspect = self.suspects.iter().nth(self.tests % (self.suspects.len() + 1));
         self.tests += 1;
         let round = suspect.filter(|_| self.suspects.len() > 1).and_then(|&suspect| {
@@ -179,46 +153,29 @@ impl Fault {
     }
 }
 
-/// The packets that a test copies.
 #[derive(Clone, Debug)]
-pub(super) struct Witness {
-    pub(super) flow: Option<Flow>,
-    /// New flows of these kinds take part, and the youngest soon takes that one's place.
-    pub(super) kinds: Vec<FlowKind>,
+pub(super) struct Test {
+    pub steps: Vec<Step>,
+    /// See [`Fault::witnesses`].
+    pub kinds: Vec<FlowKind>,
+    /// The youngest running flow of those kinds.
+    pub flow: Option<FlowId>,
+    began: Time,
+    /// The packets sent and lost. `None` until the first receipt, which may count those of the test before.
+    tally: Option<(f64, f64)>,
 }
 
-impl Witness {
-    /// Takes the flows that are running now. Returns false if no more packets can come.
-    pub(super) fn renew(&mut self, flows: &[Flow]) -> bool {
-        if self.kinds.is_empty() {
-            return self.flow.is_some_and(|own| flows.iter().any(|flow| flow.id == own.id));
-        }
-        let is_heir =
-            |flow: &&Flow| FlowKind::all_of(flow.priority, flow.services).any(|it| self.kinds.contains(&it));
-        self.flow = flows.iter().filter(is_heir).max_by_key(|flow| flow.began).copied().or(self.flow);
-        true
+impl Test {
+    fn bears_on(&self, fault: &Fault) -> bool {
+        self.kinds.iter().any(|kind| fault.is_shown_by(kind))
     }
 }
 
-#[derive(Clone, Debug)]
-pub(super) struct Test {
-    pub(super) steps: Vec<Step>,
-    pub(super) witness: Witness,
-    pub(super) began: Time,
-    /// The packets sent and lost. `None` until the first receipt, which may count those of the test before.
-    pub(super) tally: Option<(u32, u32)>,
-}
-
-/// A route's dark paths.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Faults {
-    pub(super) known: Vec<Fault>,
-    pub(super) test: Option<Test>,
-    pub(super) next_escape: Time,
-    /// When the running flows were last looked at.
-    pub(super) reviewed: Time,
-    /// Before this time no mended path is opened early, since one lately was.
-    pub(super) next_early_return: Time,
+    pub known: Vec<Fault>,
+    pub test: Option<Test>,
+    pub next_escape: Time,
 }
 
 impl Faults {
@@ -226,10 +183,67 @@ impl Faults {
         self.known.is_empty()
     }
 
-    /// The suspects of the faults that may yet hit a flow.
+    /// Forgets the faults that are over, and keeps the test going. A new one begins only if it `may_begin`.
+    pub fn review(
+        &mut self,
+        (now, hold): (Time, Span),
+        flows: &[Flow],
+        (graph, dest): (&Graph, NodeId),
+        may_begin: bool,
+    ) {
+        let Self { known, test, .. } = self;
+        known.retain_mut(|fault| fault.review(now, hold, flows, graph));
+        let has_ended =
+            |kind: &FlowKind| matches!(kind, FlowKind::Single(id) if flows.iter().all(|flow| flow.id != *id));
+        test.take_if(|test| {
+            test.kinds.iter().all(has_ended) || !known.iter().any(|fault| test.bears_on(fault))
+        });
+        if test.is_none() && may_begin {
+            let testable = known.iter_mut().map(|fault| (fault.witnesses(flows), fault));
+            let next = testable.filter(|(kinds, _)| !kinds.is_empty()).min_by_key(|(_, fault)| fault.tests);
+            *test = next.map(|(kinds, fault)| Test {
+                steps: fault.next_test(graph, dest),
+                kinds,
+                flow: None,
+                began: now,
+                tally: None,
+            });
+        }
+        if let Some(test) = test {
+            let witnesses = flows.iter().filter(|flow| flow.kinds().any(|kind| test.kinds.contains(&kind)));
+            test.flow = witnesses.max_by_key(|flow| flow.began).map(|flow| flow.id).or(test.flow);
+        }
+    }
+
+    /// Takes the numbers of test packets that were sent and lost since the last receipt. Returns whether that ends the test.
+    pub fn hear_test(&mut self, now: Time, (sent, lost): (f64, f64)) -> bool {
+        let Some(test) = &mut self.test else { return false };
+        // Single queries are seldom seen running.
+        self.known
+            .iter_mut()
+            .filter(|fault| sent > 0.0 && test.bears_on(fault))
+            .for_each(|fault| fault.needed = now);
+        let (sent, lost) =
+            *test.tally.insert(test.tally.map_or((0.0, 0.0), |sum| (sum.0 + sent, sum.1 + lost)));
+        let is_cut_short = sent > 0.0
+            && now - test.began >= SERVICES_TEST_FOR
+            && test.kinds[0].is_service()
+            && self.known.iter().all(|fault| fault.kinds.iter().any(FlowKind::is_priority));
+        let Some(test) = self.test.take_if(|_| sent >= TEST_PACKETS || is_cut_short) else { return false };
+        let passed = lost * TEST_PACKETS <= 2.0 * sent;
+        for fault in self.known.iter_mut().filter(|fault| test.bears_on(fault)) {
+            match (sent >= TEST_PACKETS, fault.lies_on(&test.steps)) {
+                (true, true) => fault.mended = passed,
+                (true, false) if passed => fault.suspects.retain(|&tunnel| !crosses(&test.steps, tunnel)),
+                (false, true) if passed => fault.kinds.retain(|kind| !kind.is_service()),
+                _ => {}
+            }
+        }
+        true
+    }
+
     pub fn suspects(&self) -> impl Iterator<Item = Tunnel> {
-        let bears = |it: &&Fault| it.needed >= self.reviewed || it.victims.kinds().next().is_some();
-        self.known.iter().filter(bears).flat_map(|fault| fault.suspects.iter().copied())
+        self.known.iter().flat_map(|fault| fault.suspects.iter().copied())
     }
 
     /// The tunnels that the flow must not be moved onto.
@@ -242,38 +256,30 @@ impl Faults {
         self.known.iter().any(|fault| fault.hits(flow) && fault.suspect_relays().any(|it| it == relay))
     }
 
-    /// Whether the path may be dark for any new flow.
-    pub(super) fn closes(&self, id: PathId, path: &[Step]) -> bool {
-        self.known.iter().any(|fault| fault.victims.is_all() && fault.threatens(id, path))
+    /// Whether the path may be dark for any new flow, or for one of this `kind`.
+    pub fn closes(&self, kind: Option<FlowKind>, id: PathId, path: &[Step]) -> bool {
+        let hits = |fault: &Fault| fault.hits_all() || kind.is_some_and(|kind| fault.kinds.contains(&kind));
+        self.known.iter().any(|fault| hits(fault) && fault.threatens(id, path))
     }
 
-    /// Whether the path may be dark for a new flow of this kind.
-    pub(super) fn closes_to(&self, kind: FlowKind, id: PathId, path: &[Step]) -> bool {
-        self.closes(id, path)
-            || self.known.iter().any(|fault| fault.victims.has_kind(kind) && fault.threatens(id, path))
+    /// The kinds of new flow that some path fails while it passes another.
+    pub fn singled_out(&self) -> BTreeSet<FlowKind> {
+        let kinds = self.known.iter().filter(|fault| !fault.hits_all()).flat_map(|fault| &fault.kinds);
+        kinds.copied().filter(|kind| !matches!(kind, FlowKind::Single(_))).collect()
     }
 
-    /// The kinds of flow that some path fails while it passes another.
-    pub(super) fn singled_out(&self) -> BTreeSet<FlowKind> {
-        let partial = self.known.iter().filter(|fault| !fault.victims.is_all());
-        partial.flat_map(|fault| fault.victims.kinds()).collect()
-    }
-
-    pub(super) fn darkens(&self, flow: &Flow, id: PathId, path: &[Step]) -> bool {
+    pub fn darkens(&self, flow: &Flow, id: PathId, path: &[Step]) -> bool {
         self.known.iter().any(|fault| !fault.mended && fault.hits(flow) && fault.threatens(id, path))
     }
 
     /// Whether some path is still dark for the flow, which must therefore keep to a detour.
-    pub(super) fn has_fled(&self, flow: &Flow) -> bool {
+    pub fn has_fled(&self, flow: &Flow) -> bool {
         self.darkens(flow, PathId::VECTOR, &[])
     }
 
-    pub(super) fn test(&self) -> Option<PathTest> {
-        self.test.as_ref().map(|test| PathTest {
-            links: links(&test.steps),
-            flow: test.witness.flow.map(|it| it.id),
-            or_any: test.witness.kinds.clone(),
-        })
+    pub fn test(&self) -> Option<PathTest> {
+        let test = self.test.as_ref()?;
+        Some(PathTest { links: links(&test.steps), flow: test.flow, or_any: test.kinds.clone() })
     }
 
     /// Each dark path, as the nodes after this one.

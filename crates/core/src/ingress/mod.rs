@@ -7,8 +7,7 @@
 //! - A [`Negotiation`] moves running flows onto tunnels that have granted them room. It moves them all at one
 //!   instant and starts the route's *hold*: a minute without further changes, which also binds the vector's
 //!   next hop. This keeps the promise of bounded flapping.
-//! - A detour that has failed or goes unconfirmed is dropped, and its flows follow the vector. So the promise
-//!   of Repair needs nothing from the map or from any other node.
+//! - A detour that has failed or goes unconfirmed is dropped, and its flows follow the vector. That needs no other node's consent.
 //! - Flows leave a path that the [`Monitor`] has found dark from end to end.
 //! - A [`Protector`] gives protected flows and their copies two paths, under the same hold.
 //!
@@ -41,7 +40,6 @@ use std::sync::Arc;
 
 use self::baselines::Baselines;
 use self::context::{Context, MEND_IS_NEWS, NOTICE_TAKES, REVIEW_EVERY, SLOWEST_REFRESH};
-use self::faults::Victims;
 use self::monitor::Monitor;
 pub(crate) use self::monitor::answer_poll;
 use self::negotiation::Negotiation;
@@ -58,7 +56,7 @@ use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::node::Node;
 use crate::vector::{Vector, spans_last_resort};
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release};
-use crate::{DetourView, Flow, Metric, NodeId, PathId, Span, Time};
+use crate::{DetourView, Flow, FlowKind, Metric, NodeId, PathId, Span, Time};
 
 /// The shortest time between probes of a path. A route with more flows is probed more often, because it gains
 /// new flows more often and needs recent loads to place them.
@@ -84,9 +82,6 @@ struct Entry {
     route: Route,
     negotiation: Option<Negotiation>,
     protector: Option<Box<Protector>>,
-    /// An overflowing tunnel whose request for an offer came too late for the running negotiation. It is
-    /// answered when that negotiation ends.
-    unanswered: Option<Tunnel>,
     next_refresh: Time,
     /// When the route last looked for shorter paths.
     reviewed: Time,
@@ -122,7 +117,7 @@ fn fresh_mends(
     urgent: bool,
     admits: impl Fn(&Step) -> bool,
 ) -> Option<Range<Time>> {
-    let ago = |span: Span| Time(node.now.0.saturating_sub(span.0));
+    let ago = |span: Span| node.now - span;
     let during = ago(MEND_IS_NEWS.end).max(*seen)..ago(MEND_IS_NEWS.start);
     let graph = cx.map.has_mended(during.start).then(|| cx.graph(node, FRESH_MAP))?;
     let way = graph.shortest(route.dest, under, |step| admits(step).then_some(step.cost))?;
@@ -148,9 +143,7 @@ impl Entry {
     /// Answers a tunnel's request for an offer, and starts a negotiation if none is running. Returns false if
     /// no offer will be made for now.
     fn answer(&mut self, node: &mut Node<'_>, cx: &mut Context, tunnel: Tunnel) -> bool {
-        let (Self { route, negotiation, mends_seen, .. }, Some(&hop)) =
-            (&mut *self, cx.probes.reports.get(tunnel))
-        else {
+        let (Self { route, negotiation, .. }, Some(&hop)) = (self, cx.probes.reports.get(tunnel)) else {
             return false;
         };
         // A route on hold still answers an overflowing tunnel. It may turn out to be excused from the hold,
@@ -158,31 +151,14 @@ impl Entry {
         if !hop.is_overflowing() && route.is_held_on(node, &hop) {
             return false;
         }
+        // An overflow does not wait for a search for shorter paths.
+        negotiation.take_if(|running| hop.is_overflowing() && running.only_shortens());
         if negotiation.is_none() && hop.is_overflowing() && !route.is_held_on(node, &hop) {
             cx.probes.reports.forget(node.now);
         }
-        // It may also leave the overflow for a tunnel that has just come back.
-        if negotiation.is_none() && route.is_held_on(node, &hop) {
-            let rate = node.flows(route.dest).last().map_or(0.0, |lightest| lightest.rate);
-            let mended = fresh_mends(node, cx, route, (mends_seen, Metric::INFINITE), true, |step| {
-                step.tunnel != tunnel && route.may_have_room(step.tunnel, rate)
-            });
-            *negotiation = mended.map(|during| Negotiation::after_mend(node, cx, route, during));
-        }
         let negotiation =
             negotiation.get_or_insert_with(|| Negotiation::to_relieve(node, cx, route, tunnel, &hop));
-        let taken = negotiation.hear_solicit(node, cx, route, tunnel);
-        if !taken && hop.is_overflowing() {
-            self.unanswered = Some(tunnel);
-        }
-        taken
-    }
-
-    /// Answers the request that came too late for the negotiation that has just ended, if one did.
-    fn answer_late(&mut self, node: &mut Node<'_>, cx: &mut Context) {
-        if let Some(tunnel) = self.unanswered.take() {
-            self.answer(node, cx, tunnel);
-        }
+        negotiation.hear_solicit(node, cx, route, tunnel)
     }
 
     /// Does the route's work that is due. Returns when more is due, or `None` if the entry is no longer needed.
@@ -271,14 +247,14 @@ impl Entry {
         {
             if !negotiation.step(node, cx, &mut self.route) {
                 self.negotiation = None;
-                self.answer_late(node, cx);
             }
         }
         let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline).max(mapped);
         let vacated = self.route.finish_vacating(node, cx, self.negotiation.is_none());
-        let silence = self.route.check_silence(node, &mut cx.probes);
+        let silence = self.route.check_silence(node, cx);
         let escape = self.route.stay_off_dark_paths(node, cx);
-        let route = self.route.finish_baseline(node).min(self.route.watch_births(node)).min(escape);
+        let births = self.route.watch_births(node);
+        let route = self.route.finish_baseline(node).min(escape).min(births);
         let is_negotiating = self.negotiation.is_some();
         let protector =
             self.protector.as_mut().and_then(|it| it.tend(node, cx, &mut self.route, is_negotiating));
@@ -310,7 +286,6 @@ impl Ingress {
             route: route(),
             negotiation: None,
             protector: None,
-            unanswered: None,
             next_refresh,
             reviewed: Time(0),
             mends_seen: Time(0),
@@ -407,12 +382,11 @@ impl Ingress {
 
     pub fn hear_probe(&mut self, node: &mut Node<'_>, probe: &Probe) {
         let Some(sent) = self.cx.probes.answered(probe) else { return };
-        if probe.purpose == Purpose::Trace {
+        if let (Purpose::Trace, Some(path)) = (probe.purpose, sent.path) {
             let hops = probe.hops.iter().copied().filter(|hop| hop.cost.is_finite()).collect();
-            self.traces
-                .extend(sent.path.map(|path| ((sent.dest, path), Trace { at: node.now, hops: Some(hops) })));
+            self.traces.insert((sent.dest, path), Trace { at: node.now, hops: Some(hops) });
             if let Some(watch) = self.monitor.watches.get_mut(&sent.dest) {
-                watch.hear_trace(sent.at, probe);
+                watch.hear_trace(path, sent.at, probe);
                 self.leave_dark_paths(node, sent.dest);
             }
         } else if self.entries.contains_key(&sent.dest) {
@@ -441,49 +415,35 @@ impl Ingress {
         if self.cx.testing.contains(&dest) {
             self.with(node, dest, |entry, node, cx| entry.route.hear_test(node, cx, tested));
         }
-        // Many paths may share the tunnel at fault, and trying each in turn would take longer than a repair may.
-        if let Some(is_over) = self.monitor.watches.get_mut(&dest).and_then(|watch| watch.has_recovered()) {
-            self.strand(node, dest, &self.monitor.watches[&dest].followed(), is_over);
+        if self.monitor.watches.get_mut(&dest).is_some_and(|watch| watch.has_recovered()) {
+            self.stranded.note_whole(node, dest, true);
         }
         self.leave_dark_paths(node, dest);
     }
 
-    /// Makes both ends prefer other gateways, until that `is_over`. The far end is told, since it may be awaiting answers.
-    /// Another gateway may reset the connections that work, so if the `victims` are a minority, only they leave.
-    fn strand(&mut self, node: &mut Node<'_>, dest: NodeId, victims: &Victims, is_over: bool) {
-        if is_over || self.monitor.watches[&dest].loses_most() {
-            self.stranded.hear(node.now, dest, is_over);
-            node.notify(dest, Body::Stranded { is_over });
-        } else {
-            self.stranded.note_victims(node, dest, victims);
-        }
-    }
-
+    /// Acts on the verdicts on the paths to `dest`. If their flows have no way out, both ends prefer other gateways. Those
+    /// may reset the connections that work, so if the flows are a minority, only they leave.
     fn leave_dark_paths(&mut self, node: &mut Node<'_>, dest: NodeId) {
-        for dark in self.monitor.watches[&dest].dark_paths() {
-            let victims = dark.victims.clone();
-            let (path, mut has_left, mut keeps_suspect) = (dark.id, false, false);
+        let watch = &self.monitor.watches[&dest];
+        let (dark_paths, loses_most) = (watch.dark_paths(), watch.loses_most());
+        for dark in dark_paths {
+            let (mut has_left, mut is_cornered) = (false, false);
             self.with(node, dest, |entry, node, cx| {
-                has_left = entry.route.leave_dark_path(node, cx, dark);
-                keeps_suspect =
-                    entry.route.avoided_suspects().count() < entry.route.faults.suspects().count();
+                has_left = entry.route.leave_dark_path(node, cx, &dark);
+                is_cornered = !has_left || entry.route.is_cornered();
                 // Its plans may lead onto the dark path.
                 entry.negotiation.take_if(|_| has_left);
             });
-            if has_left {
-                self.monitor.watches.entry(dest).and_modify(|watch| watch.acquit(path));
-            }
-            let priorities = victims.priorities.clone();
-            if !priorities.is_empty() {
-                self.monitor
-                    .watches
-                    .entry(dest)
-                    .and_modify(|watch| watch.follow(priorities, has_left, keeps_suspect));
-                if !has_left {
-                    self.strand(node, dest, &victims, false);
+            self.monitor
+                .watches
+                .entry(dest)
+                .and_modify(|watch| watch.follow(&dark.kinds, has_left.then_some(dark.id)));
+            match is_cornered {
+                true if loses_most && dark.kinds.iter().any(FlowKind::is_priority) => {
+                    self.stranded.note_whole(node, dest, false)
                 }
-            } else if !has_left {
-                self.stranded.note_victims(node, dest, &victims);
+                true => self.stranded.note_part(node, dest, &dark.kinds),
+                false => {}
             }
         }
     }
@@ -500,7 +460,7 @@ impl Ingress {
 
     pub fn hear_report(&mut self, node: &mut Node<'_>, owner: NodeId, hop: Hop) {
         self.cx.probes.reports.learn(node.now, owner, hop);
-        let since = Time(node.now.0.saturating_sub(NOTICE_TAKES.0));
+        let since = node.now - NOTICE_TAKES;
         self.entries.values_mut().for_each(|entry| entry.route.hear_report(node, since, owner, &hop));
         let tunnel = Tunnel { owner, link: hop.link };
         let waiting = self.entries.iter_mut().filter_map(|(&dest, entry)| {
@@ -518,7 +478,7 @@ impl Ingress {
     }
 
     pub fn hear_lengthened(&mut self, node: &mut Node<'_>, tunnel: Tunnel, age: Span) {
-        let since = Time(node.now.0.saturating_sub((age + NOTICE_TAKES).0));
+        let since = node.now - (age + NOTICE_TAKES);
         self.entries.values().for_each(|entry| entry.route.hear_lengthened(node, tunnel, since));
         self.review_lifted(node);
     }

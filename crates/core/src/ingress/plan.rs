@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::bursts::{BurstPrices, holds_bursts, if_deep};
 use super::faults::Faults;
 use super::probes::Reports;
-use super::refusals::{ALIKE, Refusals};
+use super::refusals::{ALIKE, Asked, Refusals};
 use super::steps::{URGENT, crosses};
 use crate::link::{BULK_SHARE, FAILED};
 use crate::map::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
@@ -219,12 +219,16 @@ impl<'a> Planner<'a> {
 
     fn may_swell(&self, flow: &Flow, pressing: bool, tunnel: Tunnel) -> bool {
         self.fits(flow, (pressing, 0.0), tunnel)
-            && !self.refusals.bars_swelling(tunnel, (elasticity(flow), pressing), flow.rate)
+            && !self.refusals.bars(
+                tunnel,
+                Asked { elasticity: elasticity(flow), pressing, swells: true },
+                flow.rate,
+            )
     }
 
     fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
         self.passes(flow, tunnel)
-            && !self.refusals.bars(tunnel, (elasticity(flow), pressing), flow.rate)
+            && !self.refusals.bars(tunnel, Asked::new(elasticity(flow), pressing), flow.rate)
             && (crosses(&self.paths[&flow.path], tunnel) || self.fits(flow, (pressing, gain), tunnel))
     }
 
@@ -375,7 +379,8 @@ impl<'a> Planner<'a> {
             _ if full.contains(&tunnel) => false,
             Some(room) => {
                 let least = ALIKE * room.min(flow.rate);
-                self.passes(flow, tunnel) && !self.refusals.bars(tunnel, (elasticity(flow), true), least)
+                self.passes(flow, tunnel)
+                    && !self.refusals.bars(tunnel, Asked::new(elasticity(flow), true), least)
             }
             None => self.has_room(flow, (true, 0.0), tunnel),
         };
@@ -414,7 +419,7 @@ impl<'a> Planner<'a> {
                     let least = (gain * present).max(1.0);
                     let admits = |tunnel| {
                         tunnel != bottleneck
-                            && !this.refusals.bars(tunnel, (Elasticity::Bulk, false), least)
+                            && !this.refusals.bars(tunnel, Asked::new(Elasticity::Bulk, false), least)
                             && this.passes(&flow, tunnel)
                             && worth(tunnel).is_none_or(|it| it >= least)
                     };

@@ -38,7 +38,7 @@ pub(super) fn is_same(a: &[Step], b: &[Step]) -> bool {
 
 /// The mean size of these flows' packets, taking each flow's to be as large as its largest.
 fn packet_size(flows: &[Flow]) -> Option<NonZeroU16> {
-    let packets: f64 = flows.iter().map(|flow| flow.rate / f64::from(flow.largest.max(1))).sum();
+    let packets: f64 = flows.iter().map(Flow::packet_rate).sum();
     NonZeroU16::new((flows.iter().map(|flow| flow.rate).sum::<f64>() / packets).round() as u16)
 }
 
@@ -119,7 +119,11 @@ impl Probes {
         let (ingress, back, hops) = (node.me(), Vec::new(), Vec::new());
         let wants_room = matches!(purpose, Purpose::Query(_) | Purpose::Reserve(_));
         let packet_size = wants_room.then(|| packet_size(&node.flows(dest))).flatten();
-        let has_high = !matches!(purpose, Purpose::Reserve(_)) && node.meter.has_high_class();
+        let has_high = match purpose {
+            Purpose::Reserve(_) => false,
+            Purpose::Trace => true,
+            _ => node.meter.has_high_class(),
+        };
         let probe = Probe {
             ingress,
             dest,

@@ -15,13 +15,25 @@ use crate::{Flow, Metric, Rate, Time};
 /// saves a claim or a search for each of many similar flows.
 pub(super) const ALIKE: f64 = 0.9;
 
+/// The way in which a tunnel is asked for room. A refusal says nothing of the other ways.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Asked {
+    pub elasticity: Elasticity,
+    pub pressing: bool,
+    /// The flow crosses the tunnel already, but its move would [swell](super::plan::Move::swells) the load there.
+    pub swells: bool,
+}
+
+impl Asked {
+    pub fn new(elasticity: Elasticity, pressing: bool) -> Self {
+        Self { elasticity, pressing, swells: false }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Refusals {
-    /// The rate of the lightest flow that each tunnel has refused, by the claim's elasticity and whether it was pressing.
-    /// For bulk, it is the least worth that has been asked in vain.
-    rates: BTreeMap<(Tunnel, Elasticity, bool), Rate>,
-    /// The same for the tunnels that the flow crosses already, and that its move would [swell](super::plan::Move::swells).
-    swellings: BTreeMap<(Tunnel, Elasticity, bool), Rate>,
+    /// The rate of the lightest flow that each tunnel has refused. For bulk, it is the least worth that has been asked in vain.
+    rates: BTreeMap<(Tunnel, Asked), Rate>,
     /// When its owner's route left each tunnel that was refused for that reason. It is open to flows that began later.
     departures: BTreeMap<Tunnel, Time>,
     /// The length of the first shortcut that was refused although it had room. A node refuses a tunnel in this way when
@@ -30,21 +42,8 @@ pub(super) struct Refusals {
 }
 
 impl Refusals {
-    pub fn add(&mut self, tunnel: Tunnel, (elasticity, pressing): (Elasticity, bool), rate: Rate) {
-        self.rates.entry((tunnel, elasticity, pressing)).and_modify(|it| *it = it.min(rate)).or_insert(rate);
-    }
-
-    pub fn add_swelling(&mut self, tunnel: Tunnel, (elasticity, pressing): (Elasticity, bool), rate: Rate) {
-        self.swellings.insert((tunnel, elasticity, pressing), rate);
-    }
-
-    pub fn bars_swelling(
-        &self,
-        tunnel: Tunnel,
-        (elasticity, pressing): (Elasticity, bool),
-        rate: Rate,
-    ) -> bool {
-        self.swellings.get(&(tunnel, elasticity, pressing)).is_some_and(|&refused| rate > ALIKE * refused)
+    pub fn add(&mut self, tunnel: Tunnel, asked: Asked, rate: Rate) {
+        self.rates.entry((tunnel, asked)).and_modify(|least| *least = least.min(rate)).or_insert(rate);
     }
 
     pub fn add_departure(&mut self, tunnel: Tunnel, at: Time) {
@@ -63,8 +62,8 @@ impl Refusals {
             && !is_longer(present, URGENT, shortcut)
     }
 
-    pub fn bars(&self, tunnel: Tunnel, (elasticity, pressing): (Elasticity, bool), rate: Rate) -> bool {
-        self.rates.get(&(tunnel, elasticity, pressing)).is_some_and(|&refused| rate > ALIKE * refused)
+    pub fn bars(&self, tunnel: Tunnel, asked: Asked, rate: Rate) -> bool {
+        self.rates.get(&(tunnel, asked)).is_some_and(|&refused| rate > ALIKE * refused)
     }
 }
 
@@ -76,10 +75,10 @@ mod tests {
     #[test]
     fn a_refusal_bars_like_claims_but_not_lighter_or_more_pressing_ones() {
         let (tunnel, mut refusals) = (Tunnel { owner: NodeId(1), link: LinkId(0) }, Refusals::default());
-        refusals.add(tunnel, (Elasticity::Steady, false), 10.0);
+        refusals.add(tunnel, Asked::new(Elasticity::Steady, false), 10.0);
         let claims = [(false, 20.0), (false, 9.5), (false, 8.0), (true, 20.0)];
-        let barred =
-            claims.map(|(pressing, rate)| refusals.bars(tunnel, (Elasticity::Steady, pressing), rate));
+        let barred = claims
+            .map(|(pressing, rate)| refusals.bars(tunnel, Asked::new(Elasticity::Steady, pressing), rate));
         assert_eq!(barred, [true, true, false, false]);
     }
 }

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Ingress;
+use super::context::turn;
 use super::steps::URGENT;
 use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{FRESH_MAP, RECENT_MAP, is_longer};
@@ -33,13 +34,6 @@ const SETBACK_SPREADS_IN: Span = Span::millis(300);
 const IDLE_MOVE_GAP: Span = Span::millis(30);
 /// The longest that an idle route waits for its turn, however large the network is.
 const LONGEST_TURN: Span = Span::secs(60);
-
-/// How long an idle route waits for its turn. It differs from one destination and node to the next.
-fn turn(me: NodeId, dest: NodeId, dests: usize) -> Span {
-    // Multiples of the golden ratio spread any run of ids evenly.
-    let share = dest.0.wrapping_add(me.0.wrapping_mul(0x6a09)).wrapping_mul(0x9e37);
-    (IDLE_MOVE_GAP * dests as u64).min(LONGEST_TURN) * share.into() / 0x1_0000
-}
 
 /// A next hop that is better than the one in use, but has yet to be taken.
 #[derive(Clone, Copy)]
@@ -132,7 +126,8 @@ impl Prospect {
         let idle = passengers.is_empty();
         let is_minor = careful && idle && !settling && !is_large;
         if is_minor {
-            let due = self.since.max(self.held_until) + turn(node.me(), dest, node.vector.size());
+            let longest = (IDLE_MOVE_GAP * node.vector.size() as u64).min(LONGEST_TURN);
+            let due = self.since.max(self.held_until) + turn(node.me(), dest, longest);
             // Traffic may come meanwhile, and need not wait.
             ready = ready.max(due.min(now + CLAIM_AGAIN));
         }

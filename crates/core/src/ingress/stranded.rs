@@ -9,166 +9,140 @@
 //!
 //! If most of the traffic still arrives, the verdict is only on the priorities, services and flows that do not. It has the longer term alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::faults::Victims;
+use super::faults::kinds_of;
 use crate::node::Node;
 use crate::wire::{Body, MAX_HOPS, StrandedPart};
-use crate::{Flow, FlowId, FlowKind, NodeId, Services, Span, Time};
+use crate::{FlowId, FlowKind, NodeId, Span, Time};
 
 const FIRST_SURE: Span = Span::secs(10);
 /// After a vain try the verdict is sure for at least a hold, so that the traffic does not swing.
 const SURE_AGAIN: Span = Span::secs(60);
 const FIRST_KEPT: Span = Span::secs(120);
 const LONGEST_KEPT: Span = Span::secs(1920);
-/// The most verdicts on single flows that are kept, and the most on services.
-const MOST_FLOWS: usize = 4096;
-
-/// A verdict on a part of the traffic.
-#[derive(Clone, Copy)]
-struct Partial {
-    /// When its present term began, and when it was last confirmed.
-    since: Time,
-    found: Time,
-    kept_for: Span,
-}
-
-impl Partial {
-    fn new(now: Time) -> Self {
-        Self { since: now, found: now, kept_for: FIRST_KEPT }
-    }
-
-    fn holds(&self, now: Time) -> bool {
-        now - self.found < self.kept_for
-    }
-
-    fn is_remembered(&self, now: Time) -> bool {
-        now - self.found < self.kept_for * 2
-    }
-
-    fn confirm(&mut self, now: Time) {
-        if !self.holds(now) {
-            (self.since, self.kept_for) = (now, (self.kept_for * 2).min(LONGEST_KEPT));
-        }
-        self.found = now;
-    }
-}
+/// The most verdicts on single flows and services that are kept.
+const MOST_VERDICTS: usize = 8192;
 
 #[derive(Clone)]
 struct Verdict {
-    /// When the path was last found dark.
+    /// When its present term began, and when it was last confirmed.
+    since: Time,
     found: Time,
     sure_for: Span,
     kept_for: Span,
-    /// Packets have arrived since it was last found dark, and how often that has happened.
+    /// Packets have arrived since it was last confirmed, and how often that has happened.
     has_recovered: bool,
     recoveries: u32,
 }
 
-#[derive(Clone, Default)]
-pub(crate) struct Stranded {
-    verdicts: BTreeMap<NodeId, Verdict>,
-    kinds: BTreeMap<(NodeId, FlowKind), Partial>,
-    flows: BTreeMap<(NodeId, FlowId), Partial>,
+impl Verdict {
+    fn holds(&self, now: Time) -> bool {
+        now - self.found < self.kept_for && (!self.has_recovered || self.recoveries > 1)
+    }
 }
 
+/// By the destination and the kind of flow, or `None` for all its traffic.
+#[derive(Clone, Default)]
+pub(crate) struct Stranded(BTreeMap<(NodeId, Option<FlowKind>), Verdict>);
+
 impl Stranded {
+    /// Takes a verdict on all the traffic to `dest`, or the news that it `is_over`, and tells that node.
+    pub(super) fn note_whole(&mut self, node: &mut Node<'_>, dest: NodeId, is_over: bool) {
+        self.hear(node.now, dest, is_over);
+        node.notify(dest, Body::Stranded { is_over });
+    }
+
     /// Takes a verdict on the smaller part of the traffic to `dest`, and tells that node, which may be awaiting answers.
-    pub(super) fn note_victims(&mut self, node: &mut Node<'_>, dest: NodeId, victims: &Victims) {
+    pub(super) fn note_part(&mut self, node: &mut Node<'_>, dest: NodeId, kinds: &BTreeSet<FlowKind>) {
         // The evidence outlasts the traffic that a verdict on the whole has sent elsewhere.
         if self.may_be_dark(node.now, dest) {
             return;
         }
-        let mut flows = node.flows(dest);
-        // Beside a dark priority, a flow of another may have lost a packet by chance.
-        flows.retain(|it| {
-            victims.flows.contains(&it.id)
-                && (victims.priorities.is_empty() || victims.priorities.contains(&it.priority))
+        self.note(node.now, dest, kinds.iter().copied().map(Some));
+        let (mut part, flows) = (StrandedPart::default(), node.living_flows(dest));
+        let conversation = |id| Some(flows.iter().find(|flow| flow.id == id)?.services?.conversation());
+        kinds.iter().for_each(|kind| match *kind {
+            FlowKind::Single(id) => part.conversations.extend(conversation(id)),
+            FlowKind::Service(service) => part.services.push(service),
+            FlowKind::Priority(priority) => part.priorities.push(priority),
         });
-        self.note_part(node.now, dest, victims, &flows);
-        let conversations = flows.iter().filter_map(|it| it.services).map(Services::conversation);
-        let part = StrandedPart {
-            priorities: victims.priorities.iter().copied().collect(),
-            services: victims.services.iter().copied().take(MAX_HOPS).collect(),
-            conversations: conversations.take(MAX_HOPS).collect(),
-        };
+        part.services.truncate(MAX_HOPS);
+        part.conversations.truncate(MAX_HOPS);
         if part != StrandedPart::default() {
-            node.allowances.troubled.spend(node.now, 4 * (part.services.len() + part.conversations.len()));
+            node.allowances
+                .troubled
+                .spend(node.now, size_of::<u32>() * (part.services.len() + part.conversations.len()));
             node.notify(dest, Body::PartStranded(part));
         }
     }
 
     /// Takes the verdict of `dest` on the way back as one on the flows that it answers.
     pub fn hear_part(&mut self, node: &mut Node<'_>, dest: NodeId, part: StrandedPart) {
-        if self.may_be_dark(node.now, dest) {
-            return;
+        let mut flows = node.living_flows(dest);
+        flows
+            .retain(|flow| flow.services.is_some_and(|own| part.conversations.contains(&own.conversation())));
+        if !self.may_be_dark(node.now, dest) {
+            let kinds = kinds_of(part.priorities, part.services, flows.iter().map(|flow| flow.id).collect());
+            self.note(node.now, dest, kinds.map(Some));
         }
-        let StrandedPart { priorities, services, conversations } = part;
-        let mut flows = node.flows(dest);
-        flows.extend(node.ended_to(dest).into_iter().filter_map(|ended| ended.paused));
-        flows.retain(|flow| flow.services.is_some_and(|it| conversations.contains(&it.conversation())));
-        let (priorities, services) = (priorities.into_iter().collect(), services.into_iter().collect());
-        self.note_part(node.now, dest, &Victims { priorities, services, ..Victims::default() }, &flows);
-    }
-
-    fn note_part(&mut self, now: Time, dest: NodeId, victims: &Victims, flows: &[Flow]) {
-        self.kinds.retain(|_, it| it.is_remembered(now));
-        self.flows.retain(|_, it| it.is_remembered(now));
-        for kind in victims.kinds() {
-            let has_room = self.kinds.len() < MOST_FLOWS || matches!(kind, FlowKind::Priority(_));
-            if has_room || self.kinds.contains_key(&(dest, kind)) {
-                self.kinds.entry((dest, kind)).or_insert(Partial::new(now)).confirm(now);
-            }
-        }
-        for flow in flows {
-            if self.flows.len() < MOST_FLOWS || self.flows.contains_key(&(dest, flow.id)) {
-                self.flows.entry((dest, flow.id)).or_insert(Partial::new(now)).confirm(now);
-            }
-        }
-    }
-
-    pub fn kinds(&self, now: Time) -> impl Iterator<Item = (NodeId, FlowKind)> {
-        self.kinds.iter().filter(move |(_, it)| it.holds(now)).map(|(&key, _)| key)
-    }
-
-    pub fn flows(&self, now: Time) -> impl Iterator<Item = ((NodeId, FlowId), Span)> {
-        self.flows.iter().filter(move |(_, it)| it.holds(now)).map(|(&key, it)| (key, it.found - it.since))
     }
 
     pub fn hear(&mut self, now: Time, dest: NodeId, is_over: bool) {
         if !is_over {
-            self.note(now, dest);
-        } else if let Some(it) = self.verdicts.get_mut(&dest).filter(|it| !it.has_recovered) {
-            (it.has_recovered, it.recoveries) = (true, it.recoveries.saturating_add(1));
+            self.note(now, dest, [None].into_iter());
+        } else if let Some(verdict) = self.0.get_mut(&(dest, None)).filter(|verdict| !verdict.has_recovered) {
+            (verdict.has_recovered, verdict.recoveries) = (true, verdict.recoveries.saturating_add(1));
         }
     }
 
-    fn note(&mut self, now: Time, dest: NodeId) {
-        self.verdicts.retain(|_, it| now - it.found < it.kept_for * 2);
-        let first = Verdict {
-            found: now,
-            sure_for: FIRST_SURE,
-            kept_for: FIRST_KEPT,
-            has_recovered: false,
-            recoveries: 0,
-        };
-        let it = self.verdicts.entry(dest).or_insert(first);
-        let age = now - std::mem::replace(&mut it.found, now);
-        it.has_recovered = false;
-        if age >= it.kept_for {
-            it.kept_for = (it.kept_for * 2).min(LONGEST_KEPT);
-        } else if age >= it.sure_for {
-            it.sure_for = (it.sure_for * 2).clamp(SURE_AGAIN, it.kept_for);
+    fn note(&mut self, now: Time, dest: NodeId, kinds: impl Iterator<Item = Option<FlowKind>>) {
+        self.0.retain(|_, verdict| now - verdict.found < verdict.kept_for * 2);
+        let (sure_for, kept_for) = (FIRST_SURE, FIRST_KEPT);
+        let first =
+            Verdict { since: now, found: now, sure_for, kept_for, has_recovered: false, recoveries: 0 };
+        for kind in kinds {
+            let is_broad = kind.as_ref().is_none_or(FlowKind::is_priority);
+            if !is_broad && self.0.len() >= MOST_VERDICTS && !self.0.contains_key(&(dest, kind)) {
+                continue;
+            }
+            let verdict = self.0.entry((dest, kind)).or_insert(first.clone());
+            let age = now - std::mem::replace(&mut verdict.found, now);
+            verdict.has_recovered = false;
+            if age >= verdict.kept_for {
+                (verdict.since, verdict.kept_for) = (now, (verdict.kept_for * 2).min(LONGEST_KEPT));
+            } else if age >= verdict.sure_for {
+                verdict.sure_for = (verdict.sure_for * 2).clamp(SURE_AGAIN, verdict.kept_for);
+            }
         }
+    }
+
+    /// The verdicts on parts of the traffic, each with how long that was seen to stay dark afterwards.
+    fn parts(&self, now: Time) -> impl Iterator<Item = (NodeId, FlowKind, Span)> {
+        let holding = self.0.iter().filter(move |(_, verdict)| verdict.holds(now));
+        holding.filter_map(|(&(dest, kind), verdict)| Some((dest, kind?, verdict.found - verdict.since)))
+    }
+
+    pub fn kinds(&self, now: Time) -> impl Iterator<Item = (NodeId, FlowKind)> {
+        self.parts(now)
+            .filter(|(_, kind, _)| !matches!(kind, FlowKind::Single(_)))
+            .map(|(dest, kind, _)| (dest, kind))
+    }
+
+    pub fn flows(&self, now: Time) -> impl Iterator<Item = ((NodeId, FlowId), Span)> {
+        self.parts(now).filter_map(|part| match part {
+            (dest, FlowKind::Single(id), lasted) => Some(((dest, id), lasted)),
+            _ => None,
+        })
     }
 
     pub fn is_surely_dark(&self, now: Time, dest: NodeId) -> bool {
-        self.verdicts.get(&dest).is_some_and(|it| now - it.found < it.sure_for && !it.has_recovered)
+        self.0
+            .get(&(dest, None))
+            .is_some_and(|verdict| now - verdict.found < verdict.sure_for && !verdict.has_recovered)
     }
 
     pub fn may_be_dark(&self, now: Time, dest: NodeId) -> bool {
-        self.verdicts
-            .get(&dest)
-            .is_some_and(|it| now - it.found < it.kept_for && (!it.has_recovered || it.recoveries > 1))
+        self.0.get(&(dest, None)).is_some_and(|verdict| verdict.holds(now))
     }
 }

@@ -67,7 +67,6 @@ impl Ingress {
             self.with(node, dest, |entry, node, cx| {
                 if let Some(mut negotiation) = entry.negotiation.take_if(|it| it.progress().is_some()) {
                     negotiation.finish(node, cx, &mut entry.route, has_switched);
-                    entry.answer_late(node, cx);
                 }
             });
         }

@@ -5,10 +5,6 @@ use super::room::{BULK_GAIN, FAR_GAIN};
 use crate::wire::{Hop, Lot, Offer};
 use crate::{ByPriority, Priority, Rate};
 
-/// A sender on hold with under this share of the capacity is released last. It loses least by staying in an overflow,
-/// because senders take equal turns in the queue.
-const SLIGHT: f64 = 0.05;
-
 #[derive(Debug, PartialEq)]
 pub(super) struct Outcome {
     /// For each offer, the rate that is to leave and, if the offer is of bulk, the number of flows.
@@ -50,18 +46,12 @@ pub(super) fn shed(
     let mut lots = lots(offers, |offer, priority| {
         !offer.bulk && (offer.growth.is_none() || hop.is_overflowing() && has_grown(offer, priority))
     });
-    let held = |at: usize| offers[at].growth.is_some();
-    let slight = |at: usize| held(at) && offers[at].sending < SLIGHT * hop.capacity;
-    let rank = |at: usize| (held(at), slight(at));
-    lots.sort_by(|(i, a), (j, b)| {
-        (a.priority, rank(*i)).cmp(&(b.priority, rank(*j))).then(a.value.total_cmp(&b.value))
-    });
+    let rank = |(at, lot): &(usize, Lot)| (lot.priority, offers[*at].growth.is_some());
+    lots.sort_by(|a, b| rank(a).cmp(&rank(b)).then(a.1.value.total_cmp(&b.1.value)));
     if excess > 0.0 {
-        excess *= share;
-        // The measured load lacks what earlier tunnels drop, and lags behind flows that have just begun. The
-        // offers tell of both.
-        let sum = |part: fn(&Offer) -> Rate| offers.iter().map(part).sum::<Rate>();
-        excess += sum(|offer| offer.hidden).max(sum(|offer| offer.sending) - hop.firm);
+        // The measured load lacks what earlier tunnels drop, and lags behind flows that have just begun.
+        let unseen = offers.iter().map(|offer| offer.sending).sum::<Rate>() - hop.firm;
+        excess = excess * share + unseen.max(0.0);
     }
     let (mut released, mut last, mut staying) = (vec![(0.0, 0); offers.len()], Priority::Low, *hop);
     let (mut sum, mut weight) = (0.0, 0.0);
@@ -170,7 +160,7 @@ mod tests {
 
     #[test]
     fn what_is_dropped_on_the_way_must_leave_too() {
-        let outcome = shed(&hop(100.0, 0), 13.0, &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }]);
+        let outcome = shed(&hop(100.0, 0), 13.0, &[Offer { sending: 150.0, ..offer(150.0, 150, 1.0) }]);
         assert_eq!(rates(&outcome), [63.0]);
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::account::Account;
 use super::queues::{queues, repair_rate};
-use super::room::{FILL, REPAIR_FILL};
+use super::room::{BRIM, FILL, REPAIR_FILL};
 use super::{Newcomer, Owner, Watchers};
 use crate::link::NEARLY_FAILED;
 use crate::node::Node;
@@ -18,8 +18,6 @@ use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
 /// The longest that a claim waits for its link's capacity to be measured. The ingress moves its flows 1.8 s
 /// after its first grant, so a claim that waits this long can still join that change.
 const MEASURED_WITHIN: Span = Span::millis(1200);
-/// A claim that has waited this long settles for part of what it asks for.
-const PART_AFTER: Span = Span::millis(250);
 
 /// The memory that waiting claims may take in all: enough for some 4,000 of a few hops, or 300 of the longest.
 const MOST_WAITING_BYTES: usize = 2 << 20;
@@ -154,7 +152,7 @@ impl Owner {
         let mut grant = granted(&hop, claim);
         // If every ingress could bet on an unmeasured tunnel, they would all move there as a herd.
         let is_bet_on = !hop.measured
-            && hop.room(claim.elasticity, hop.ceiling(true, 0.0, 0.0)) < 0.0
+            && hop.room(claim.elasticity, BRIM) < 0.0
             && queues.iter().any(|(queue, ..)| {
                 self.accounts.get(queue).is_some_and(|it| it.has_granted_to_others(probe.ingress))
             });
@@ -165,8 +163,7 @@ impl Owner {
             grant = granted(&Hop { capacity, measured: true, ..hop }, claim).max(grant);
         } else if in_doubt && grant < claim.rate {
             let may_wait = now < latest && self.waiting_bytes < MOST_WAITING_BYTES;
-            let will_do = grant > 0.0 && latest - now < MEASURED_WITHIN - PART_AFTER;
-            if may_wait && !will_do && queues.iter().any(|(_, usage, _)| usage.measuring) {
+            if may_wait && queues.iter().any(|(_, usage, _)| usage.measuring) {
                 return self.wait(latest, link, probe);
             }
         }
@@ -194,8 +191,8 @@ impl Owner {
             }
         }
         if claim.rate == 0.0 {
-            // A pressing claim bets on more than the known lower bound of the capacity. If even that is
-            // refused, the bound is reported as measured, so that the ingress stops planning to use the tunnel.
+            // Traffic that is being lost has had all that the tunnel is known to carry. So that bound is reported as
+            // measured, and the ingress stops planning to use the tunnel.
             probe
                 .hops
                 .push(Hop { measured: claim.pressing || as_told(node, probe.purpose, hop).measured, ..hop });

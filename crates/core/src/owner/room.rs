@@ -38,9 +38,6 @@ pub(crate) const OVERFLOWING: f64 = 0.975;
 pub(crate) const BULK_GAIN: f64 = 1.25;
 /// A bulk flow takes a detour of any length if that is worth this many times its present path.
 pub(crate) const FAR_GAIN: f64 = 2.0;
-/// Where only a lower bound of a tunnel's capacity is known, traffic that is being lost may bet that the
-/// capacity is this many times the bound.
-const BET: f64 = 2.0;
 
 impl Hop {
     /// The firm load as a share of the capacity, or zero if that is not known.
@@ -67,7 +64,6 @@ impl Hop {
     pub(crate) fn ceiling(&self, pressing: bool, gain: f64, rate: Rate) -> f64 {
         let clearing_harm = self.clearing_harm.max(LEAST_HARM * 1e8 / self.capacity);
         match () {
-            () if pressing && !self.measured => BET * BRIM,
             () if pressing => BRIM,
             () if gain > OUTBID * clearing_harm && rate < PREEMPTING_SHARE * self.capacity => PREEMPT,
             () => FILL,

@@ -155,9 +155,7 @@ impl Shedding {
         senders.sort_by(|(a, _), (b, _)| {
             (is_last(a), a.priority).cmp(&(is_last(b), b.priority)).then(b.rate.total_cmp(&a.rate))
         });
-        // If round after round has released nothing, the heaviest senders cannot leave, and as many as may be are asked.
-        let is_stuck = hop.full && self.backoff >= LONGEST_BACKOFF;
-        let mut wanted = if is_stuck { Rate::INFINITY } else { CHOICE * excess };
+        let mut wanted = CHOICE * excess;
         // A sender's rate does not tell whether it is bulk, so all that are heavy enough to be are asked.
         let may_be_bulk = |rate| hop.bulk > 0.0 && rate >= BULK_SHARE * (hop.firm + hop.bulk);
         let loads = priorities::loads(senders.iter().map(|it| &it.0));

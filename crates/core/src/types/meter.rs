@@ -2,7 +2,7 @@
 //! [`Waited`], they leave out control packets.
 
 use crate::wire::OUTER_HEADERS;
-use crate::{FlowId, LinkId, NodeId, PathId, Priority, Rate, Services, Span, StreamMeter, Time};
+use crate::{FlowId, FlowKind, LinkId, NodeId, PathId, Priority, Rate, Services, Span, StreamMeter, Time};
 
 /// A node that has dropped data unread says so in its hellos for this long.
 pub const OVERRUN_TOLD_FOR: Span = Span::secs(1);
@@ -77,6 +77,15 @@ pub struct Flow {
 impl Flow {
     /// A flow's first packets are spread over this long, so a younger flow's rate may be far too low.
     pub const LEAST_METERED: Span = Span::millis(100);
+
+    pub(crate) fn kinds(&self) -> impl Iterator<Item = FlowKind> + use<> {
+        [FlowKind::Single(self.id)].into_iter().chain(FlowKind::all_of(self.priority, self.services))
+    }
+
+    /// Its packets a second, were they all as large as the largest.
+    pub(crate) fn packet_rate(&self) -> f64 {
+        self.rate / f64::from(self.largest.max(1))
+    }
 
     /// The room that it needs, its bursts included.
     pub fn peak(&self) -> Rate {

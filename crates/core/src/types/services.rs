@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Priority;
+use crate::{FlowId, Priority};
 
 /// A hash of a protocol and a port, with or without an address. It is the same at either end of a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,16 +27,25 @@ impl Services {
     }
 }
 
-/// Flows that a path may single out, including those that have yet to begin.
+/// Flows that a path may single out, the narrowest kind first. The last two include flows that have yet to begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum FlowKind {
+    Single(FlowId),
     Service(Service),
     Priority(Priority),
 }
 
 impl FlowKind {
-    /// All the kinds of one flow, the narrowest first.
+    /// The kinds that a flow shares with others, the narrowest first.
     pub fn all_of(priority: Priority, services: Option<Services>) -> impl Iterator<Item = Self> {
         services.into_iter().flat_map(Services::all).map(Self::Service).chain([Self::Priority(priority)])
+    }
+
+    pub(crate) fn is_service(&self) -> bool {
+        matches!(self, Self::Service(_))
+    }
+
+    pub(crate) fn is_priority(&self) -> bool {
+        matches!(self, Self::Priority(_))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A *stream* is the packets from one ingress to one destination that have the same path label and priority.
 
-use crate::{FlowId, PathLabel, Priority, Time};
+use crate::{FlowId, PathLabel, Priority, Span, Time};
 
 /// Tells apart the streams between two nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,9 +40,11 @@ pub struct FlowSent {
 }
 
 impl FlowSent {
-    /// Ticks are about an eighth of a second long.
+    /// About an eighth of a second.
+    pub const TICK: Span = Span(1 << 17);
+
     pub const fn tick(time: Time) -> u64 {
-        time.0 >> 17
+        time.0 / Self::TICK.0
     }
 
     /// Whether it has lately sent again after two ticks or more without a packet.
@@ -51,17 +53,10 @@ impl FlowSent {
         (ticks & !(ticks << 1)).count_ones() > 1
     }
 
-    /// Whether it has sent in a tick after that of `from`, up to that of `until`.
-    pub fn has_sent_between(&self, from: Time, until: Time) -> bool {
-        let ago = |time| Self::tick(self.last_packet).saturating_sub(Self::tick(time)).min(64) as u32;
-        self.ticks.unbounded_shr(ago(until)).trailing_zeros() + ago(until) < ago(from)
-    }
-
-    /// How many times it has sent after `time`, with at least a tick's pause between them.
-    pub fn bursts_after(&self, time: Time) -> u32 {
-        let later = Self::tick(self.last_packet).saturating_sub(Self::tick(time)).min(63);
-        let ticks = self.ticks & ((1 << later) - 1);
-        (ticks & !(ticks << 1)).count_ones()
+    /// A time in each of the recent ticks in which it has sent, the earliest first.
+    pub fn times(self) -> impl Iterator<Item = Time> {
+        let ticks = (0..u64::BITS.into()).rev().filter(move |ago| self.ticks >> ago & 1 == 1);
+        ticks.map(move |ago| self.last_packet - Self::TICK * ago)
     }
 }
 

@@ -144,6 +144,13 @@ impl AddAssign<Span> for Time {
     }
 }
 
+impl Sub<Span> for Time {
+    type Output = Time;
+    fn sub(self, span: Span) -> Time {
+        Time(self.0.saturating_sub(span.0))
+    }
+}
+
 impl Sub for Time {
     type Output = Span;
     fn sub(self, earlier: Time) -> Span {

@@ -66,8 +66,6 @@ pub struct Offer {
     pub bulk: bool,
     /// The firm load that the route sends towards the tunnel, as its ingress measures it.
     pub sending: Rate,
-    /// The part of `sending` that full tunnels earlier on the path drop, and which the owner therefore does not see.
-    pub hidden: Rate,
     /// Present only if the route is on hold. It may then leave only if its own growth has overflowed the tunnel.
     pub growth: Option<Growth>,
     pub lots: Vec<Lot>,
@@ -78,7 +76,7 @@ impl Offer {
     pub const MOST_LOTS: usize = MAX_HOPS;
 
     pub fn none(link: LinkId, dest: NodeId) -> Self {
-        Self { link, dest, bulk: false, sending: 0.0, hidden: 0.0, growth: None, lots: Vec::new() }
+        Self { link, dest, bulk: false, sending: 0.0, growth: None, lots: Vec::new() }
     }
 }
 
@@ -135,7 +133,8 @@ impl Notice {
                 hop.encode(out);
             }
             Body::Offer(offer) => {
-                begin(2, offer.dest, offer.link, offer.hidden);
+                // Version 0.4.1 expects a further rate here, and takes zero for none.
+                begin(2, offer.dest, offer.link, 0.0);
                 put_rate(out, offer.sending);
                 let shrunk = offer.growth.is_some_and(|growth| growth.rate < 0.0);
                 let ranked = offer.lots.iter().any(|lot| lot.priority != Priority::Normal);
@@ -211,8 +210,7 @@ impl Notice {
             0 => Body::Report { hop: Hop::decode(reader)?, back: list(reader, link)? },
             1 => Body::Solicit { dest: reader.node()?, hop: Hop::decode(reader)? },
             2 => {
-                let (dest, link, hidden, sending) =
-                    (reader.node()?, link(reader)?, rate(reader)?, rate(reader)?);
+                let (dest, link, _, sending) = (reader.node()?, link(reader)?, rate(reader)?, rate(reader)?);
                 let flags = reader.u8()?;
                 let sign = if flags & 4 != 0 { -1.0 } else { 1.0 };
                 let growth = if flags & 2 != 0 {
@@ -233,7 +231,7 @@ impl Notice {
                         lot.priority = Priority::from_bits(reader.u8()?);
                     }
                 }
-                Body::Offer(Offer { link, dest, bulk: flags & 1 != 0, sending, hidden, growth, lots })
+                Body::Offer(Offer { link, dest, bulk: flags & 1 != 0, sending, growth, lots })
             }
             3 => Body::Release(Release {
                 dest: reader.node()?,

@@ -18,7 +18,7 @@ const MOST_BYTES: usize = MAX_SEGMENT - 16;
 /// To an egress: what has arrived of these streams, flows and blocks?
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Poll {
-    /// Under 64. The receipt repeats it.
+    /// Under [`Self::NUMBERS`]. The receipt repeats it.
     pub number: u8,
     /// Neither this notice nor its receipt waits for hellos.
     pub urgent: bool,
@@ -88,6 +88,7 @@ impl PathSkew {
 }
 
 impl Poll {
+    pub const NUMBERS: u8 = 64;
     /// With these bounds, a poll and its receipt each fit a segment.
     pub const MOST_STREAMS: usize = 24;
     pub const MOST_FLOWS: usize = 400;

@@ -155,7 +155,6 @@ impl Dice {
             dest: self.node(),
             bulk: self.flag(),
             sending: self.rate(),
-            hidden: self.rate(),
             growth: self.maybe(|it| Growth {
                 rate: if it.flag() { it.rate() } else { -it.rate() },
                 seconds: it.rate() as u8,

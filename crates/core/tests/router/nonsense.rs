@@ -304,7 +304,7 @@ fn a_flood_of_notices_is_absorbed() {
             let bodies = [
                 Body::Report { hop, back: vec![LinkId(0); 64] },
                 Body::Solicit { dest, hop },
-                Body::Offer(Offer { sending: 1e9, hidden: 1e9, lots, ..Offer::none(link, dest) }),
+                Body::Offer(Offer { sending: 1e9, lots, ..Offer::none(link, dest) }),
                 Body::Release(Release { link, dest, rate: 1e9, clearing_harm: 0.0 }),
                 Body::Amend { link, dest, rate: 0.0 },
             ];

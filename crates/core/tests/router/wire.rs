@@ -228,14 +228,8 @@ fn messages() -> Vec<(Message, &'static str)> {
     let (link, dest, lots) =
         (LinkId(3), NODE, vec![Lot { rate: 2.0, flows: 2, value: 4.0, priority: Priority::Normal }]);
     let refusal = Offer::none(link, dest);
-    let offer = Offer {
-        bulk: true,
-        sending: 4.0,
-        hidden: 0.5,
-        growth: Some(Growth { rate: -1.0, seconds: 9 }),
-        lots,
-        ..refusal
-    };
+    let offer =
+        Offer { bulk: true, sending: 4.0, growth: Some(Growth { rate: -1.0, seconds: 9 }), lots, ..refusal };
     let map = |first, last, adjacencies| {
         Message::Map(MapPart { node: NODE, first, last, adjacencies, annex: Annex::default() })
     };
@@ -349,7 +343,7 @@ fn messages() -> Vec<(Message, &'static str)> {
             "13 11 0009 0102 40 00 01 06 0102 09 8000 7f00 01 03",
         ),
         (notice(Body::Solicit { dest, hop: HOP }), "13 11 0009 0102 40 01 0102 01 06 0102 09 8000 7f00"),
-        (notice(Body::Offer(offer)), "13 17 0009 0102 40 02 0102 03 7e00 8100 07 7f00 09 01 8000 02 8100"),
+        (notice(Body::Offer(offer)), "13 17 0009 0102 40 02 0102 03 0000 8100 07 7f00 09 01 8000 02 8100"),
         (
             notice(Body::Offer(Offer {
                 lots: vec![Lot { rate: 2.0, flows: 2, value: 4.0, priority: Priority::Low }],
@@ -568,7 +562,6 @@ fn the_longest_messages_fit_a_segment() {
         dest: NODE,
         bulk: true,
         sending: 1.0,
-        hidden: 1.0,
         growth: Some(Growth { rate: 1.0, seconds: 9 }),
         lots,
     };

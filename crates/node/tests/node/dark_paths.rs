@@ -1,5 +1,8 @@
 //! Paths are checked from end to end, and left if they are dark although their tunnels seem sound.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use neap_api::control::Delivery;
 use neap_core::wire::{Body, Message, Packet, Segment};
 use neap_core::{Span, Time};
@@ -310,6 +313,25 @@ fn packets_that_lose_their_label_on_the_way_count_as_arrived() {
     network.run_for(REPAIR * 2);
     assert_eq!((moves(&network), delivery(&network).lost), (0, 0));
     assert!(delivery(&network).ago_s > 19.0);
+}
+
+#[test]
+fn polls_fall_with_the_traffic_that_they_watch() {
+    let polls_in_a_minute = |every_ms| {
+        let (mut network, stream) = diamond();
+        network[stream].every = Span::millis(every_ms);
+        network.run_for(REPAIR);
+        let polls = Rc::new(Cell::new(0));
+        let seen = polls.clone();
+        let is_poll = |it: &&Message| matches!(it, Message::Notice(it) if matches!(it.body, Body::Poll(_)));
+        network.wire(2, 3).alter(move |datagram| {
+            edit_messages(datagram, |all| seen.set(seen.get() + all.iter().filter(is_poll).count()))
+        });
+        network.run_for(MINUTE);
+        polls.get()
+    };
+    let [busy, thin] = [100, 2000].map(polls_in_a_minute);
+    assert!((17..=22).contains(&busy) && (6..=9).contains(&thin), "{busy} and {thin}");
 }
 
 #[test]

@@ -43,24 +43,6 @@ fn never_fails(name: &str, kind: &str) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no_herding in resume-behind-a-small-queue")]
-fn a_crowd_beside_a_node_that_resumes_always_leaves_its_full_queue() {
-    never_fails("resume-behind-a-small-queue", "no_herding");
-}
-
-#[test]
-#[should_panic(expected = "known issue: no_herding in flap-own-overload")]
-fn flows_always_leave_an_overload_of_our_own() {
-    never_fails("flap-own-overload-taken-for-failure", "no_herding");
-}
-
-#[test]
-#[should_panic(expected = "known issue: severe.stuck in loop-load-raises-loss")]
-fn flows_that_fled_an_overflow_never_stay_on_a_flooded_tunnel_once_it_is_over() {
-    never_fails("loop-load-raises-loss-penalty-judge-passes-it", "severe.stuck");
-}
-
-#[test]
 fn traffic_seldom_goes_back_to_a_tunnel_that_loses_over_half_in_long_bursts() {
     replay(
         "heavy-loss-in-long-bursts",
@@ -116,15 +98,6 @@ fn a_crowd_of_sessions_in_a_triangle_leaves_its_full_queue() {
         }
         assert!(failures.is_empty(), "{}", run.report);
     });
-}
-
-/// The same draws with no allowance, and then many more.
-#[test]
-#[should_panic(expected = "known issue: no_herding in crowd-in-a-triangle")]
-fn so_does_it_whichever_flows_are_picked() {
-    let failed = runs("crowd-in-a-triangle", 0..DRAWS).find_first(|run| !run.1.is_empty());
-    assert!(failed.is_none(), "known issue: {} in crowd-in-a-triangle", failed.unwrap().1.join(" and "));
-    never_fails("crowd-in-a-triangle", "no_herding");
 }
 
 #[test]
@@ -232,12 +205,6 @@ fn heavy_loss_of_a_thin_flow_is_found_in_time() {
 #[test]
 fn a_capacity_that_was_put_too_low_is_corrected() {
     keeps_every_verdict("stuck-capacity-underestimated-for-good");
-}
-
-#[test]
-#[should_panic(expected = "known issue: no_herding in stuck-half-a-move")]
-fn one_move_always_sheds_enough() {
-    never_fails("stuck-half-a-move-spends-the-hold", "no_herding");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Networks that are known to break a promise. Each test is expected to fail.
 //!
-//! Any change to the core may mend one seed of the search by chance, so a test of those has several, with many draws of each. The others build
-//! a small network for one cause, and first show that all is well without that cause.
+//! Each builds a small network for one cause, and first shows that all is well without that cause. How often random networks
+//! fail is bounded in `search.rs`.
 
 use neap_judge::Report;
 use neap_scenario::Scenario;
@@ -9,54 +9,8 @@ use neap_scenario::generate::Provider;
 use neap_sim::{Options, simulate};
 use serde_json::{Value, json};
 
-use crate::rates::failures;
 use crate::relief::{crowd, on_node, sized};
 use crate::{flow, scenario, tunnel};
-
-/// The first of the search's seeds whose network fails in this way, and the draw in which it does.
-fn first_to_fail(kind: &str, seeds: &[u64]) -> Option<(u64, u64)> {
-    let fails = |&(seed, draw): &(u64, u64)| {
-        let options = Options { seed: Some(draw), ..Options::default() };
-        let report = simulate(&neap_sim::search::scenario(seed).resolve().unwrap(), options, |_| {});
-        failures(&report).iter().any(|it| it == kind)
-    };
-    (0..50).flat_map(|draw| seeds.iter().map(move |&seed| (seed, seed + draw))).find(fails)
-}
-
-const FLAPPING: [u64; 8] = [58, 94, 7700433, 7701778, 7701855, 7701874, 7702007, 7702148];
-
-#[test]
-#[should_panic(expected = "known issue: routes flap")]
-fn no_route_flaps_under_a_steady_load() {
-    assert_eq!(first_to_fail("flaps", &FLAPPING), None, "known issue: routes flap");
-}
-
-#[test]
-#[should_panic(expected = "known issue: flows swing back")]
-fn no_flow_swings_back_to_a_path_that_it_has_left() {
-    assert_eq!(first_to_fail("severe.swings", &FLAPPING), None, "known issue: flows swing back");
-}
-
-#[test]
-#[should_panic(expected = "known issue: flows stay in a full queue")]
-fn no_flow_stays_in_a_full_queue_beside_room() {
-    let seeds = [1, 53, 7700036, 7700039, 7700051, 7701216, 7701297];
-    assert_eq!(first_to_fail("no_herding", &seeds), None, "known issue: flows stay in a full queue");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the cost leaves out a short queue")]
-fn no_flow_of_the_search_stays_a_millisecond_slow_on_a_narrow_or_shared_line() {
-    let failed = first_to_fail("locality", &[210, 990, 1467, 30902, 31935]);
-    assert_eq!(failed, None, "known issue: the cost leaves out a short queue");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the hold is spent on the second-best path")]
-fn no_flow_of_the_search_stays_slow_because_the_best_path_opened_just_after_its_move() {
-    let failed = first_to_fail("locality", &[199, 1503, 30104, 30606, 7700258]);
-    assert_eq!(failed, None, "known issue: the hold is spent on the second-best path");
-}
 
 /// Whether `is_bad` holds in any of eight draws of the scenario with its cause. It must hold in none without.
 pub fn is_caused(scenario: impl Fn(bool) -> Scenario, is_bad: impl Fn(&Report) -> bool) -> bool {
@@ -77,7 +31,7 @@ fn is_slow(report: &Report) -> bool {
     report.slow_flows > 0
 }
 
-fn is_stuck(report: &Report) -> bool {
+pub fn is_stuck(report: &Report) -> bool {
     report.stuck_flows > 0
 }
 
@@ -155,7 +109,7 @@ fn no_flow_stays_in_a_full_queue_beside_a_long_and_jittery_path_with_room() {
 }
 
 /// A crowd spills at 15 s, and other people fill most of its detour from `at_s` on.
-fn spill_beside_cross_traffic(at_s: f64) -> impl Fn(bool) -> Scenario {
+pub fn spill_beside_cross_traffic(at_s: f64) -> impl Fn(bool) -> Scenario {
     move |is_shared| {
         scenario(
             60,
@@ -171,13 +125,6 @@ fn spill_beside_cross_traffic(at_s: f64) -> impl Fn(bool) -> Scenario {
 fn no_flow_stays_in_a_queue_that_filled_just_after_its_move() {
     let network = spill_beside_cross_traffic(20.0);
     assert!(!is_caused(network, is_stuck), "known issue: the hold keeps flows in an overflow");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a first measurement misses other people's traffic")]
-fn no_flow_moves_onto_a_line_that_other_people_already_fill() {
-    let network = spill_beside_cross_traffic(10.0);
-    assert!(!is_caused(network, is_stuck), "known issue: a first measurement misses other people's traffic");
 }
 
 #[test]
@@ -224,7 +171,7 @@ fn a_detours_failure_costs_its_flows_no_more_than_any_other_failure() {
     );
 }
 
-fn mean(scenario: &Scenario, figure: impl Fn(Report) -> f64) -> f64 {
+pub fn mean(scenario: &Scenario, figure: impl Fn(Report) -> f64) -> f64 {
     let draw = |seed| simulate(scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
     (0..32).map(draw).map(figure).sum::<f64>() / 32.0
 }
@@ -307,26 +254,6 @@ fn a_flood_of_low_priority_leaves_its_share_to_bulk_in_another_tunnel_on_the_upl
     };
     let is_starved = |report: &Report| report.last_minute.bulk_mbit < 80.0;
     assert!(!is_caused(network, is_starved), "known issue: an uplink is divided without regard to priority");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the first detour to a leaf waits for its list")]
-fn a_crowd_that_begins_at_once_loses_no_more_on_its_way_to_a_leaf_than_to_a_relay() {
-    let lost = |leaves: &str| {
-        let ways = [("a", "g", 0, 1000), ("g", "h", 4, 100), ("g", "r", 3, 100), ("r", "h", 3, 100)];
-        let far = [("h", "k", 150, 10_000), ("k", "y", 0, 10_000), ("k", "z", 0, 10_000)];
-        let tunnels = ways.into_iter().chain(far).map(|(a, b, ms, mbit)| sized(a, b, ms, mbit));
-        let flows = vec![json!({"from": "a", "to": "z", "rate_mbit": 5, "start_s": 15}); 30];
-        let mut scenario = scenario(20, tunnels.collect(), flows.into(), json!([]));
-        scenario.nodes.iter_mut().for_each(|node| node.transit = !leaves.contains(&node.name));
-        mean(&scenario, |report| report.lost_gbit)
-    };
-    let [plain, beside_leaves, to_a_leaf] = ["", "a y", "a y z"].map(lost);
-    assert!(beside_leaves < 1.07 * plain, "{beside_leaves}, {plain}");
-    assert!(
-        to_a_leaf < 1.07 * plain,
-        "known issue: the first detour to a leaf waits for its list: {to_a_leaf}, {plain}"
-    );
 }
 
 /// The gateways of a large fleet, about two to a site. So many of the best joined site's die at 15 s, and return at 28 s.

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::known_issues::{is_caused, is_stuck, mean, spill_beside_cross_traffic};
 use crate::{flow, run, scenario};
 
 pub fn sized(a: &str, b: &str, delay_ms: u32, rate_mbit: u32) -> Value {
@@ -335,4 +336,26 @@ fn flows_that_are_larger_than_any_line_spread_over_the_idle_ones_and_stay_there(
                 .any(|it| (&*it.from, &*it.to) == ("a", "b") && it.load[100] > Some(0.9))
         );
     }
+}
+
+#[test]
+fn no_flow_moves_onto_a_line_that_other_people_already_fill() {
+    let network = spill_beside_cross_traffic(10.0);
+    assert!(!is_caused(network, is_stuck));
+}
+
+#[test]
+fn a_crowd_that_begins_at_once_loses_no_more_on_its_way_to_a_leaf_than_to_a_relay() {
+    let lost = |leaves: &str| {
+        let ways = [("a", "g", 0, 1000), ("g", "h", 4, 100), ("g", "r", 3, 100), ("r", "h", 3, 100)];
+        let far = [("h", "k", 150, 10_000), ("k", "y", 0, 10_000), ("k", "z", 0, 10_000)];
+        let tunnels = ways.into_iter().chain(far).map(|(a, b, ms, mbit)| sized(a, b, ms, mbit));
+        let flows = vec![json!({"from": "a", "to": "z", "rate_mbit": 5, "start_s": 15}); 30];
+        let mut scenario = scenario(20, tunnels.collect(), flows.into(), json!([]));
+        scenario.nodes.iter_mut().for_each(|node| node.transit = !leaves.contains(&node.name));
+        mean(&scenario, |report| report.lost_gbit)
+    };
+    let [plain, beside_leaves, to_a_leaf] = ["", "a y", "a y z"].map(lost);
+    assert!(beside_leaves < 1.07 * plain, "{beside_leaves}, {plain}");
+    assert!(to_a_leaf < 1.07 * plain, "{to_a_leaf}, {plain}");
 }

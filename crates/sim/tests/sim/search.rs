@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use neap_scenario::Scenario;
-use neap_sim::search::{Family, Trial, scenario};
+use neap_sim::search::{Family, scenario};
 use neap_sim::{Options, simulate};
 use rayon::prelude::*;
 
@@ -98,17 +98,6 @@ fn networks_that_once_left_a_flow_twice_as_slow_seldom_do() {
         .assert(|draws| draws.into_par_iter().map(run).collect());
 }
 
-/// About one seed in a hundred fails, so the search stops long before its end.
-#[test]
-#[should_panic(expected = "known issue: a promise is broken")]
-fn the_first_thousand_seeds_keep_the_five_promises() {
-    let breaks = |&seed: &u64| {
-        let failures = failures(&Trial::run(Family::Faults, seed).report.unwrap());
-        failures.iter().any(|kind| kind != "no_herding" && kind != "severe.stuck")
-    };
-    assert_eq!((0..1000).into_par_iter().find_any(breaks), None, "known issue: a promise is broken");
-}
-
 #[test]
 fn drawn_scenarios_are_valid_survive_a_file_and_use_every_verb_and_field() {
     let (mut verbs, mut fields) = (BTreeSet::new(), BTreeSet::new());
@@ -143,17 +132,6 @@ fn small_crowds(draws: Range<u64>) -> Vec<Run> {
 #[test]
 fn crowds_on_trunks_in_a_row_keep_the_five_promises_and_are_seldom_stuck() {
     Rates { known: &[("no_herding", 0.07), ("severe.stuck", 0.05)], batch: 60 }.assert(small_crowds);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a crowd stays in a full queue")]
-fn no_crowd_on_trunks_in_a_row_is_stuck() {
-    for batch in 0..20 {
-        let stuck = small_crowds(batch * 20..batch * 20 + 20)
-            .into_iter()
-            .find(|it| it.1.iter().any(|it| it == "severe.stuck"));
-        assert_eq!(stuck, None, "known issue: a crowd stays in a full queue");
-    }
 }
 
 /// In this network over a thousand idle routes change their next hop, some seconds before their flows begin.

@@ -2,7 +2,6 @@
 
 use neap_judge::Report;
 use neap_scenario::Scenario;
-use neap_sim::{Options, simulate};
 use serde_json::{Value, json};
 
 use crate::{bare, run, scenario, tunnel};
@@ -39,17 +38,18 @@ fn flows_leave_a_relay_that_damages_their_packets_though_its_tunnels_lose_none()
     assert!(hit_flows(&report) == 2 && report.last_minute.loss == 0.0, "{report}");
 }
 
+/// Each burst has 1 Mbit. The narrow line passes a fifth of that while the burst lasts, and queues another fifth.
 #[test]
-fn a_flow_with_a_port_keeps_off_a_shorter_line_that_its_bursts_would_overflow() {
-    let [unseen, seen] = [Value::Null, 1935.into()].map(|port| {
-        let video = json!({"from": "a", "to": "b", "rate_mbit": 4, "port": port, "on_ms": 20, "off_ms": 230});
+fn a_flow_keeps_off_a_shorter_line_that_its_bursts_would_overflow() {
+    let with_line = |mbit: u32| {
+        let video = json!({"from": "a", "to": "b", "rate_mbit": 4, "port": 1935, "on_ms": 20, "off_ms": 230});
         let mut tunnels = [tunnel("a", "b", 30), tunnel("a", "x", 20), tunnel("x", "b", 20)];
-        (tunnels[2]["rate_mbit"], tunnels[2]["buffer_ms"]) = (10.into(), 20.into());
+        (tunnels[2]["rate_mbit"], tunnels[2]["buffer_ms"]) = (mbit.into(), 20.into());
         let events = json!([{"at_s": 40, "do": "set", "a": "a", "b": "x", "delay_ms": 1}]);
-        let scenario = scenario(150, tunnels.into(), json!([video]), events);
-        simulate(&scenario, Options::default(), |_| {}).lost_gbit
-    });
-    assert!(unseen > 0.0 && seen == 0.0, "{unseen} and {seen} Gbit");
+        let report = run(&scenario(150, tunnels.into(), json!([video]), events));
+        (report.lost_gbit, report.last_minute.excess_ms.p50.round(), report.last_minute.moves)
+    };
+    assert_eq!([10, 100].map(with_line), [(0.0, 9.0, 0), (0.0, 0.0, 0)]);
 }
 
 #[test]

@@ -4,13 +4,16 @@
 //! travel with hellos, and so wake nobody. Only a receipt is evidence: a poll that goes unanswered shows nothing.
 //! The egress keeps nothing for a poll, and answers each one once.
 
-mod evidence;
-mod services;
+mod chance;
+mod silences;
+mod stream;
+mod trace;
 mod watch;
 
 use std::collections::BTreeMap;
 
-pub(super) use self::evidence::StreamLoss;
+pub(super) use self::silences::MOST_KINDS;
+pub(super) use self::stream::StreamLoss;
 pub(super) use self::watch::DarkPath;
 use self::watch::Watch;
 use super::probes::Probes;
@@ -39,7 +42,7 @@ impl Monitor {
             dests.sort_unstable();
             self.watches.retain(|dest, _| dests.binary_search(dest).is_ok());
             for dest in dests {
-                self.watches.entry(dest).or_insert_with(|| Watch::new(node, dest));
+                self.watches.entry(dest).or_insert_with(|| Watch::new(node.me(), dest, now));
             }
         }
         let mut due: Vec<_> =

@@ -10,7 +10,7 @@ use super::survey::Survey;
 use crate::ingress::bursts::holds_bursts;
 use crate::ingress::plan::Move;
 use crate::ingress::probes::{Probes, is_same, steps};
-use crate::ingress::refusals::{ALIKE, Refusals};
+use crate::ingress::refusals::{ALIKE, Asked, Refusals};
 use crate::ingress::route::MOST_DETOURS;
 use crate::ingress::steps::{crosses, links};
 use crate::map::{Step, Tunnel, length};
@@ -30,9 +30,6 @@ const RECOVERING: Metric = Metric(200_000);
 const RECOVERS_WITHIN: Span = Span::secs(5);
 /// A search that has found little room in less than this time has had no time to hear of any more.
 const LOOKS_AGAIN_WITHIN: Span = Span::secs(1);
-/// The time allowed for the nodes along a path to handle a claim, beyond one and a half round trips. One of them
-/// may have to measure its tunnel first.
-const HANDLED_WITHIN: Span = Span::millis(800);
 /// The flows move at most this long after the first grant is heard. The other 0.7 s of the grant's life are
 /// for the grant to travel home and the traffic to reach the tunnel.
 pub(in crate::ingress) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
@@ -55,9 +52,6 @@ pub(super) struct Claims {
     void: BTreeMap<u16, Vec<Move>>,
     /// The ticket of the claim that secured each flow.
     tickets: BTreeMap<FlowId, u16>,
-    /// Some grant is clearly larger than the flows that fit into it. The unused part keeps our other claims
-    /// out until the grant is renewed.
-    pub loose: bool,
     /// The claims for relief are [hasty](Claim::hasty).
     pub hasty: bool,
     /// No claim is out, but more room may appear before the grants must be renewed.
@@ -88,12 +82,6 @@ impl Claims {
     /// The longest settling window on the paths of the secured moves, as their claims found it.
     pub fn window(&self) -> Span {
         self.secured.iter().flat_map(|(_, hops)| hops).map(|hop| hop.window).max().unwrap_or_default()
-    }
-
-    /// When hasty claims that were sent `now` count as lost.
-    pub fn answered_by(&self, now: Time) -> Time {
-        let longest = self.awaited.values().map(|moves| length(&moves[0].to).plain()).max();
-        longest.filter(|_| self.hasty).map_or(Time::NEVER, |it| now + Span(it.0.into()) * 3 + HANDLED_WITHIN)
     }
 
     pub fn move_by(&self) -> Time {
@@ -127,7 +115,7 @@ impl Claims {
             );
             self.awaited.insert(ticket, batch);
         }
-        (self.first_grant, self.loose, self.renewed) = (None, false, node.now);
+        (self.first_grant, self.renewed) = (None, node.now);
         true
     }
 
@@ -210,7 +198,7 @@ impl Claims {
         let (before, claim) = (self.secured.len(), claim_for(&moves, 0));
         let left = match probe.purpose {
             Purpose::Reserve(Claim { left: Some(ago), .. }) if !moves[0].relieves.is_empty() => {
-                Some(Time(now.0.saturating_sub(ago.span().0)).max(first_began(&moves)))
+                Some((now - ago.span()).max(first_began(&moves)))
             }
             _ => None,
         };
@@ -233,15 +221,16 @@ impl Claims {
         }
         if self.secured.len() > before {
             self.first_grant.get_or_insert(now);
-            self.loose |= granted > (1.0 - ALIKE) * probe.granted() && elasticity != Elasticity::Bulk;
         } else {
             let reached = to[seen.len().clamp(1, to.len()) - 1].tunnel;
-            match left.filter(|_| unplanned.is_none()) {
-                _ if unplanned.is_none() && swells.contains(&reached) => {
-                    self.refusals.add_swelling(reached, (elasticity, pressing), claim.least)
-                }
+            let swells = unplanned.is_none() && swells.contains(&reached);
+            match left.filter(|_| unplanned.is_none() && !swells) {
                 Some(left) => self.refusals.add_departure(reached, left),
-                None => self.refusals.add(unplanned.unwrap_or(reached), (elasticity, pressing), claim.least),
+                None => self.refusals.add(
+                    unplanned.unwrap_or(reached),
+                    Asked { elasticity, pressing, swells },
+                    claim.least,
+                ),
             }
             // A report's rates are rounded, so the room must show with a margin.
             let has_room = |hop: &Hop| owner::granted(&Hop { firm: hop.firm / ALIKE, ..*hop }, &claim) > 0.0;
@@ -283,13 +272,13 @@ fn asked(it: &Move, survey: &Survey) -> u64 {
 }
 
 /// Splits the moves into runs that can share one claim.
-pub(super) fn batches(moves: &[Move]) -> impl Iterator<Item = &[Move]> {
+fn batches(moves: &[Move]) -> impl Iterator<Item = &[Move]> {
     let kind = |it: &Move| (it.flow.path, it.elasticity, it.pressing, it.gain() > 0.0, it.swells.len());
     moves
         .chunk_by(move |a, b| kind(a) == kind(b) && a.elasticity != Elasticity::Bulk && is_same(&a.to, &b.to))
 }
 
-pub(super) fn claim_for(batch: &[Move], fresh: u64) -> Claim {
+fn claim_for(batch: &[Move], fresh: u64) -> Claim {
     let Move { elasticity, pressing, least, .. } = batch[0];
     let (rate, least) = match elasticity {
         Elasticity::Bulk => (least.max(1.0), least),
@@ -420,7 +409,11 @@ mod tests {
     fn a_grant_too_small_for_any_flow_is_a_refusal_and_starts_no_clock() {
         let claims = after(&[(1, 20, 9.0)]);
         let barred = [1, 2].map(|link| {
-            claims.refusals.bars(Tunnel { owner: ME, link: LinkId(link) }, (Elasticity::Steady, false), 10.0)
+            claims.refusals.bars(
+                Tunnel { owner: ME, link: LinkId(link) },
+                Asked::new(Elasticity::Steady, false),
+                10.0,
+            )
         });
         assert_eq!((claims.secured.len(), claims.move_by(), barred), (0, Time::NEVER, [true, false]));
     }

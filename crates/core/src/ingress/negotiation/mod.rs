@@ -5,7 +5,6 @@
 //! |---|---|---|
 //! | `Surveying` | probes of the paths in use | all are back |
 //! | `Rerouting` | a claim for all that the vector carries, if it has a better next hop | that is answered |
-//! | `Querying` | probes of the likely ways round the full tunnels | the plan names no unknown tunnel, or traffic is being lost |
 //! | `Offering` | to each full tunnel, what leaving it would cost | each has said how much is to leave |
 //! | `Claiming` | claims for that much, and for any flow that a shorter path can take | nothing more can move |
 //! | `Ready` | nothing. Only a change of the next hop has this stage | the other destinations that share the next hop are ready too |
@@ -21,7 +20,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use self::claims::{Claims, batches, claim_for};
+use self::claims::Claims;
 pub(super) use self::claims::{MOVE_WITHIN, ROUNDING, fresh};
 use self::offers::Offers;
 use self::survey::Survey;
@@ -30,15 +29,13 @@ pub(super) use self::vector::vector_rates;
 use super::context::Context;
 use super::holes;
 use super::plan::{Move, Planner};
-use super::probes::is_same;
-use super::refusals::Refusals;
+use super::probes::{Reports, is_same};
 use super::route::{NEXT_CALL, Route};
-use super::steps::{URGENT, links};
+use super::steps::URGENT;
 use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel, is_longer, length};
 use crate::node::Node;
-use crate::owner::room::FILL;
-use crate::wire::{Hop, Probe, Purpose, Release};
-use crate::{Flow, LinkId, Metric, PathId, Rate, Span, Time};
+use crate::wire::{Hop, Probe, Release};
+use crate::{Flow, LinkId, Metric, PathId, Span, Time};
 
 /// How long each stage waits for its answers. That covers a round trip across the network, and an owner's
 /// wait of up to 1.5 s for other offers or for a measurement.
@@ -51,20 +48,13 @@ const CORRECTED_WITHIN: Span = Span::secs(3);
 /// After its first release, a negotiation waits this long for the other tunnels' releases. That is the length of a
 /// round on a tunnel that overflows.
 const OTHER_RELEASES_WITHIN: Span = Span::millis(400);
-/// A hasty one waits less, since it can move again.
-const OTHER_RELEASES_IN_HASTE: Span = Span::millis(50);
 /// A flow that is younger than this has sent too little to be judged by, and is not moved.
 const LEAST_AGE: Span = Span::millis(10);
-/// The most rounds of queries before the offers are made. Each round costs a round trip.
-const MOST_QUERY_ROUNDS: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Surveying,
     Rerouting,
-    Querying {
-        rounds_left: u8,
-    },
     Offering,
     Claiming,
     Ready,
@@ -90,11 +80,6 @@ pub(super) struct Negotiation {
     /// The paths of which the survey has had no probe back, and when they were last probed.
     unsurveyed: BTreeSet<PathId>,
     probed: Time,
-    /// The tickets of the other probes that this stage waits for. [`Claims`] keeps track of its own.
-    awaited: BTreeSet<u16>,
-    /// The negotiation cuts its waits short. Traffic is being lost, and the route is excused from its hold
-    /// for long enough to put a mistake right.
-    hasty: bool,
     /// Set if the route is on hold. It may then take a shortcut only over a tunnel that came back within this time.
     mended: Option<Range<Time>>,
     survey: Survey,
@@ -111,8 +96,7 @@ impl Negotiation {
     pub fn begin(node: &mut Node<'_>, cx: &mut Context, route: &Route, next_hop: Option<LinkId>) -> Self {
         let paths = route.survey(node, &mut cx.probes, |_, age| age > SURVEY_KEEPS);
         let reroute = next_hop.map(|link| Reroute::explore(node, &mut cx.probes, route.dest, link));
-        let awaited = reroute.iter().map(|it| it.ticket).collect();
-        Self { reroute, awaited, ..Self::awaiting(node, route, paths) }
+        Self { reroute, ..Self::awaiting(node, route, paths) }
     }
 
     /// Starts a negotiation because a tunnel, which `hop` describes, has asked for an offer.
@@ -125,16 +109,10 @@ impl Negotiation {
     ) -> Self {
         // A survey would have to cross the overflowing tunnel, and be slow or lost. While a mistake can still
         // be put right, the map's guess at the path is good enough.
-        let hasty = hop.is_overflowing() && route.excused_for(node) > CORRECTED_WITHIN;
-        // So is a recent probe.
-        let is_known =
-            hop.is_overflowing() && node.now - route.paths[&PathId::VECTOR].confirmed < ANSWERED_WITHIN;
-        if (hasty || is_known) && route.guess_vector(&cx.graph(node, FRESH_MAP), tunnel) {
-            let mut negotiation = Self { hasty, ..Self::awaiting(node, route, BTreeSet::new()) };
-            negotiation.offers.asked_by.insert(tunnel);
-            negotiation
-        } else {
-            Self { hasty, ..Self::begin(node, cx, route, None) }
+        let is_hasty = hop.is_overflowing() && route.excused_for(node) > CORRECTED_WITHIN;
+        match is_hasty && route.guess_vector(&cx.graph(node, FRESH_MAP), tunnel) {
+            true => Self::awaiting(node, route, BTreeSet::new()),
+            false => Self::begin(node, cx, route, None),
         }
     }
 
@@ -159,8 +137,6 @@ impl Negotiation {
             timeout: node.now + ANSWERED_WITHIN,
             unsurveyed,
             probed: node.now,
-            awaited: BTreeSet::new(),
-            hasty: false,
             mended: None,
             survey: Survey::default(),
             surveyed_metric: node.vector.metric(route.dest),
@@ -172,13 +148,24 @@ impl Negotiation {
 
     /// When [`Self::step`] is due, which is at once if the stage has all its answers.
     pub fn deadline(&self) -> Time {
+        let is_exploring = self.reroute.as_ref().is_some_and(|reroute| reroute.is_awaited);
         match self.stage {
             Stage::Ready | Stage::Due => self.timeout,
             Stage::Offering if self.offers.is_waiting() => self.timeout,
             Stage::Claiming if self.claims.is_waiting() => self.timeout.min(self.claims.move_by()),
-            _ if !self.awaited.is_empty() || !self.unsurveyed.is_empty() => self.timeout,
+            Stage::Surveying | Stage::Rerouting if is_exploring || !self.unsurveyed.is_empty() => {
+                self.timeout
+            }
             _ => Time(0),
         }
+    }
+
+    /// Whether it has got beyond its survey with nothing to offer. It then only looks for shorter paths.
+    pub fn only_shortens(&self) -> bool {
+        self.stage != Stage::Surveying
+            && self.offers.asked_by.is_empty()
+            && self.offers.is_empty()
+            && self.mended.is_none()
     }
 
     /// Takes a tunnel's request for an offer. Returns false if it comes too late for this negotiation.
@@ -189,67 +176,21 @@ impl Negotiation {
         route: &Route,
         tunnel: Tunnel,
     ) -> bool {
-        let only_shortens =
-            self.offers.asked_by.is_empty() && self.offers.is_empty() && self.mended.is_none();
-        if only_shortens
-            && self.stage != Stage::Surveying
-            && cx.probes.reports.get(tunnel).is_some_and(Hop::is_overflowing)
-        {
-            // An overflow does not wait for a search for shorter paths.
-            let hasty = route.excused_for(node) > CORRECTED_WITHIN;
-            *self = Self { hasty, ..Self::begin(node, cx, route, None) };
-        }
         if self.stage == Stage::Surveying && node.now - self.probed > SURVEY_KEEPS {
             // A probe is lost with any tunnel that fails under it, and the tunnel that asks is still waiting.
             self.unsurveyed = route.survey(node, &mut cx.probes, |id, _| self.unsurveyed.contains(&id));
             self.probed = node.now;
         }
-        let reports = &cx.probes.reports;
-        let is_querying = matches!(self.stage, Stage::Surveying | Stage::Querying { .. });
-        let waited = ANSWERED_WITHIN - (self.timeout - node.now);
-        if is_querying && waited > SURVEY_KEEPS && reports.get(tunnel).is_some_and(Hop::is_overflowing) {
-            // A query may have been lost in the same way. The claims will find out what it would have.
-            self.awaited.clear();
-        }
-        match self.stage {
-            // This tunnel is losing traffic, so its offer cannot wait until those that asked first have answered.
-            Stage::Offering
-                if !self.offers.has_gone_to(tunnel)
-                    && reports.get(tunnel).is_some_and(Hop::is_overflowing) =>
-            {
-                self.offers.asked_by = [tunnel].into();
-                self.query_or_offer(node, cx, route, 0);
-            }
-            Stage::Offering | Stage::Claiming | Stage::Ready | Stage::Due => {
-                return self.offers.waits_for(tunnel);
-            }
-            // The likeliest detour is queried beside the survey, which saves a round trip.
-            Stage::Surveying if self.offers.asked_by.insert(tunnel) => {
-                let cost = |step: &Step| {
-                    let has_room = reports.get(step.tunnel).is_none_or(|hop| hop.fullness() < FILL);
-                    (step.tunnel != tunnel && has_room).then_some(step.cost)
-                };
-                if let Some(flow) = node.flows(route.dest).first()
-                    && let Some(way) = cx.map.graph(node.now, node.vector, FRESH_MAP).shortest(
-                        route.dest,
-                        Metric::INFINITE,
-                        cost,
-                    )
-                {
-                    self.query(node, cx, route, &way, flow.rate);
-                }
-            }
-            _ => _ = self.offers.asked_by.insert(tunnel),
-        }
-        true
+        let is_in_time = matches!(self.stage, Stage::Surveying | Stage::Rerouting);
+        self.offers.asked_by.extend(is_in_time.then_some(tunnel));
+        is_in_time || self.offers.waits_for(tunnel)
     }
 
     /// Takes an owner's answer to an offer. Returns false if no offer to that tunnel is open.
     pub fn hear_release(&mut self, now: Time, tunnel: Tunnel, release: Release) -> bool {
         let offering = self.stage == Stage::Offering;
         if offering && release.rate > 0.0 {
-            let wait = if self.hasty { OTHER_RELEASES_IN_HASTE } else { OTHER_RELEASES_WITHIN };
-            self.timeout = self.timeout.min(now + wait);
+            self.timeout = self.timeout.min(now + OTHER_RELEASES_WITHIN);
         }
         offering && self.offers.hear(tunnel, release)
     }
@@ -257,9 +198,7 @@ impl Negotiation {
     /// Takes a probe that has come back. `path` is the route's path that it followed, if any.
     pub fn hear_probe(&mut self, now: Time, path: Option<PathId>, probe: &Probe) {
         self.unsurveyed.retain(|&id| Some(id) != path);
-        if self.awaited.remove(&probe.ticket) {
-            self.reroute.iter_mut().for_each(|reroute| reroute.hear(now, probe));
-        }
+        self.reroute.iter_mut().for_each(|reroute| reroute.hear(now, probe));
         self.claims.hear(now, probe);
     }
 
@@ -270,7 +209,6 @@ impl Negotiation {
 
     /// Goes on to the next stage. Returns false once the negotiation is over.
     pub fn step(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route) -> bool {
-        let timed_out = !std::mem::take(&mut self.awaited).is_empty();
         self.timeout = node.now + ANSWERED_WITHIN;
         match self.stage {
             Stage::Surveying => {
@@ -279,24 +217,21 @@ impl Negotiation {
                 self.survey.paths = known.map(|(&id, path)| (id, path.steps.clone())).collect();
                 self.read_flows(node, cx, route);
                 let present = self.survey.paths.get(&PathId::VECTOR).map_or(&[][..], Vec::as_slice);
-                let claim = self.reroute.as_mut().and_then(|it| it.claim(node, &mut cx.probes, present));
-                self.awaited.extend(claim);
+                self.reroute.iter_mut().for_each(|reroute| reroute.claim(node, &mut cx.probes, present));
                 self.stage = Stage::Rerouting;
             }
             Stage::Rerouting => {
                 self.reroute.take_if(|reroute| !reroute.is_granted());
                 let path = self.reroute.as_ref().and_then(|reroute| reroute.path(node.me()));
                 self.survey.paths.extend(path.map(|path| (PathId::VECTOR, path)));
-                self.stage = Stage::Querying { rounds_left: MOST_QUERY_ROUNDS };
-            }
-            Stage::Querying { rounds_left } => {
-                self.query_or_offer(node, cx, route, if timed_out { 0 } else { rounds_left })
+                self.offer(node, cx, route);
+                self.stage = Stage::Offering;
             }
             Stage::Offering => (self.stage, self.claims) = (Stage::Claiming, Claims::begin(node.now)),
             Stage::Claiming => {
                 self.claims.give_back(node, &mut cx.probes, &self.survey);
                 if self.search_on(node, cx, route) {
-                    self.timeout = self.timeout.min(self.claims.answered_by(node.now));
+                    return true;
                 } else if let Some(reroute) = &self.reroute {
                     (self.stage, self.timeout) = (Stage::Ready, reroute.move_by().min(self.claims.move_by()));
                 } else {
@@ -344,35 +279,31 @@ impl Negotiation {
         self.survey.flows = flows;
     }
 
-    fn query(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route, way: &[Step], rate: Rate) {
-        if way.iter().any(|step| cx.probes.reports.get(step.tunnel).is_none()) {
-            self.awaited.insert(cx.probes.send(node, (route.dest, None), links(way), Purpose::Query(rate)));
-        }
-    }
-
-    fn query_or_offer(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route, rounds_left: u8) {
-        let (graph, reports, refusals) = (self.graph(node, cx), &cx.probes.reports, Refusals::default());
-        let Survey { flows, paths, avoids_holes } = &self.survey;
+    /// A planner for those of the `flows` that the hold lets move.
+    fn planner<'a>(
+        &'a self,
+        node: &Node<'_>,
+        route: &'a Route,
+        known: (&'a Graph, &'a Reports),
+        flows: &[Flow],
+    ) -> Planner<'a> {
         let movable =
             flows.iter().copied().filter(|flow| self.mended.is_some() || route.may_move(node, flow.id));
-        let mut planner = Planner::new((&graph, reports, &refusals), route.dest, paths, movable);
-        planner.avoids_holes = *avoids_holes;
+        let mut planner =
+            Planner::new((known.0, known.1, &self.claims.refusals), route.dest, &self.survey.paths, movable);
+        planner.avoids_holes = self.survey.avoids_holes;
         planner.faults = Some(&route.faults);
         planner.is_final = route.excused_for(node) <= CORRECTED_WITHIN;
-        planner.copies = route.second().map_or(&[], |it| &it.path.steps);
-        let draft = self.offers.draft(node, route, (&self.survey, reports), planner);
-        // The tunnel that came back is the excuse for this change, so the owners need not ask for another.
-        self.offers.held &= self.mended.is_none() || self.offers.asked_by.is_empty();
-        if !draft.losing && rounds_left > 0 {
-            for batch in batches(&draft.moves) {
-                self.query(node, cx, route, &batch[0].to, claim_for(batch, 0).rate);
-            }
-            if !self.awaited.is_empty() {
-                return self.stage = Stage::Querying { rounds_left: rounds_left - 1 };
-            }
-        }
-        self.offers.send(node, route, &self.survey, draft);
-        self.stage = Stage::Offering;
+        planner.copies = route.second().map_or(&[], |second| &second.path.steps);
+        planner
+    }
+
+    fn offer(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) {
+        let (graph, reports, mut offers) =
+            (self.graph(node, cx), &cx.probes.reports, std::mem::take(&mut self.offers));
+        let planner = self.planner(node, route, (&graph, reports), &self.survey.flows);
+        offers.make(node, route, (&self.survey, reports), planner, self.mended.is_some());
+        self.offers = offers;
     }
 
     /// Sends the next round of claims. Returns false if the time has come to move the flows.
@@ -384,24 +315,19 @@ impl Negotiation {
             && self.mended.is_none()
             && self.claims.window() <= CORRECTED_WITHIN
             && self.offers.is_losing(&cx.probes.reports);
-        let renew = if self.claims.is_over(node.now) {
-            gathers
-        } else if self.claim(node, cx, route) {
-            return true;
-        } else {
-            let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
-            let is_short = self.offers.is_short(relief);
-            let is_loose = self.claims.loose && is_short;
-            // A minor sender that has room for all that was released has done its part. Others do the rest.
-            let is_needed = is_short || self.offers.is_major_sender(&cx.probes.reports);
-            let is_partial = gathers && is_needed && self.offers.leaves_overflow(&cx.probes.reports, relief);
-            let is_slight = self.offers.leaves_overflow(&cx.probes.reports, |it| 2.0 * relief(it));
-            if !is_loose && is_partial && self.claims.linger(node.now, is_slight) {
-                return true;
-            }
-            is_loose
-        };
-        renew && self.claims.renew(node, &mut cx.probes, &self.survey)
+        if self.claims.is_over(node.now) {
+            return gathers && self.claims.renew(node, &mut cx.probes, &self.survey);
+        }
+        self.claim(node, cx, route) || gathers && self.linger(node.now, &cx.probes.reports)
+    }
+
+    /// Waits for more room if the moves so far would leave an overflow behind. Returns whether it does.
+    fn linger(&mut self, now: Time, reports: &Reports) -> bool {
+        let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
+        // A minor sender that has room for all that was released has done its part. Others do the rest.
+        let is_needed = self.offers.is_short(relief) || self.offers.is_major_sender(reports);
+        let is_slight = self.offers.leaves_overflow(reports, |tunnel| 2.0 * relief(tunnel));
+        is_needed && self.offers.leaves_overflow(reports, relief) && self.claims.linger(now, is_slight)
     }
 
     /// Claims room for the flows that should move and have no grant yet. Returns false if there are no such flows.
@@ -414,17 +340,7 @@ impl Negotiation {
         let mut unplaced = self.claims.unplaced(&self.survey.flows);
         unplaced.retain(|flow| node.flows_read() - flow.began >= LEAST_AGE);
         let (graph, reports) = (self.graph(node, cx), &cx.probes.reports);
-        let knowledge = (&*graph, reports, &self.claims.refusals);
-        let mut planner = Planner::new(
-            knowledge,
-            route.dest,
-            &self.survey.paths,
-            unplaced.into_iter().filter(|flow| self.mended.is_some() || route.may_move(node, flow.id)),
-        );
-        planner.avoids_holes = self.survey.avoids_holes;
-        planner.faults = Some(&route.faults);
-        planner.is_final = route.excused_for(node) <= CORRECTED_WITHIN;
-        planner.copies = route.second().map_or(&[], |it| &it.path.steps);
+        let mut planner = self.planner(node, route, (&graph, reports), &unplaced);
         planner.settled = route.settled_first(&graph);
         let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
         self.offers.carry_out(&mut planner, (&self.survey, reports), relief);

@@ -8,7 +8,6 @@ use super::survey::Survey;
 use crate::ingress::plan::{Move, Planner, Relief, is_bulk};
 use crate::ingress::probes::Reports;
 use crate::ingress::route::Route;
-use crate::ingress::steps::crosses;
 use crate::map::Tunnel;
 use crate::node::Node;
 use crate::owner::room::FILL;
@@ -27,25 +26,12 @@ const TOLERANCE: f64 = 3.0;
 /// for 6% of its line, and the promise of bounded flapping for 5%.
 const MOST_SHRINKING: f64 = 0.01;
 
-/// Offers that have yet to be sent, and the moves that they stand for.
-pub(super) struct Draft {
-    offers: BTreeMap<Tunnel, Offer>,
-    pub moves: Vec<Move>,
-    /// One of the tunnels overflows, so the offers should not wait for more queries.
-    pub losing: bool,
-}
-
 /// An offer that has been sent, and the owner's answer once it has come.
 #[derive(Clone, Debug)]
 struct Sent {
-    bulk: bool,
+    offer: Offer,
     /// The flows that were offered, with their harms.
-    flows: Vec<(FlowId, f64)>,
-    lots: Vec<Lot>,
-    /// The growth that the offer told of, if the route is on hold.
-    growth: Rate,
-    /// All that the route sends into the tunnel.
-    sending: Rate,
+    harms: Vec<(FlowId, f64)>,
     release: Option<Release>,
 }
 
@@ -53,7 +39,7 @@ impl Sent {
     /// The highest priority that a release of this rate reaches. An auction takes the lowest first.
     fn highest_in(&self, rate: Rate) -> Priority {
         let up_to = |highest| {
-            self.lots.iter().filter(|lot| lot.priority <= highest).map(|lot| lot.rate).sum::<Rate>()
+            self.offer.lots.iter().filter(|lot| lot.priority <= highest).map(|lot| lot.rate).sum::<Rate>()
         };
         Priority::ALL.into_iter().find(|&it| up_to(it) >= ROUNDING * rate).unwrap_or(Priority::High)
     }
@@ -74,10 +60,6 @@ impl Offers {
         self.sent.is_empty()
     }
 
-    pub fn has_gone_to(&self, tunnel: Tunnel) -> bool {
-        self.sent.contains_key(&tunnel)
-    }
-
     pub fn waits_for(&self, tunnel: Tunnel) -> bool {
         self.sent.get(&tunnel).is_some_and(|it| it.release.is_none())
     }
@@ -90,15 +72,16 @@ impl Offers {
         self.sent.get_mut(&tunnel).map(|it| it.release = Some(release)).is_some()
     }
 
-    /// Prepares an offer for each tunnel in use that is full or crowded with bulk, unless the hold is sure to
-    /// forbid leaving it.
-    pub fn draft(
+    /// Makes an offer to each tunnel in use that is full or crowded with bulk, unless the hold is sure to forbid leaving
+    /// it. If a tunnel that has come back `is_excuse` enough for the change, the owners need not ask for another.
+    pub fn make(
         &mut self,
-        node: &Node<'_>,
+        node: &mut Node<'_>,
         route: &Route,
         known: (&Survey, &Reports),
         mut planner: Planner<'_>,
-    ) -> Draft {
+        is_excuse: bool,
+    ) {
         let (Survey { flows, paths, .. }, reports) = known;
         let in_use = paths.iter().filter(|(id, _)| flows.iter().any(|flow| flow.path == **id));
         let hops =
@@ -106,22 +89,11 @@ impl Offers {
         let may_leave = |hop: &Hop| hop.is_overflowing() || !route.is_held_on(node, hop);
         let busy: BTreeMap<_, _> =
             hops.filter(|(_, hop)| (hop.full || hop.is_crowded()) && may_leave(hop)).collect();
-        self.held |= busy.values().any(|hop| route.is_held_on(node, hop));
+        self.held = busy.values().any(|hop| route.is_held_on(node, hop));
 
-        let tunnels = busy.keys().chain(&self.asked_by).filter(|&&tunnel| !self.has_gone_to(tunnel));
-        let offers: BTreeMap<_, _> =
-            tunnels.map(|&it| (it, Offer::describing(route.dest, it, known))).collect();
-        let excess = |(tunnel, hop): (&Tunnel, &Hop)| {
-            let offer = offers.get(tunnel).filter(|_| hop.full)?;
-            let load = (hop.firm + offer.hidden).max(offer.sending);
-            Some((
-                *tunnel,
-                Relief {
-                    rate: AMPLE * (load - FILL * hop.capacity),
-                    most_harm: f64::INFINITY,
-                    highest: Priority::High,
-                },
-            ))
+        let excess = |(&tunnel, hop): (&Tunnel, &Hop)| {
+            let rate = AMPLE * (hop.firm.max(sending(known, tunnel)) - FILL * hop.capacity);
+            hop.full.then_some((tunnel, Relief { rate, most_harm: f64::INFINITY, highest: Priority::High }))
         };
         planner.shed(busy.iter().filter_map(excess).collect(), &BTreeMap::new());
         // An offer is of one kind, and firm load goes first. Bulk is offered wherever none of ours can leave.
@@ -129,32 +101,17 @@ impl Offers {
         let crowded = busy.iter().filter(|(tunnel, _)| !is_shed(*tunnel) && !self.held);
         let crowded = crowded.map(|(&tunnel, hop)| (tunnel, hop.bulk)).collect();
         planner.spread(crowded);
-        Draft {
-            offers,
-            moves: planner.moves,
-            losing: busy.values().any(|hop| hop.full && hop.is_overflowing()),
-        }
-    }
+        self.held &= !is_excuse || self.asked_by.is_empty();
 
-    pub fn send(&mut self, node: &mut Node<'_>, route: &Route, survey: &Survey, draft: Draft) {
-        for (tunnel, mut offer) in draft.offers {
-            let moves = draft.moves.iter().filter(|it| it.relieves.contains(&tunnel));
-            offer.growth = self.held.then(|| route.growth(node, &survey.flows, tunnel));
+        for tunnel in BTreeSet::from_iter(busy.keys().chain(&self.asked_by).copied()) {
+            let moves = planner.moves.iter().filter(|it| it.relieves.contains(&tunnel));
+            let growth = self.held.then(|| route.growth(node, flows, tunnel));
+            let mut offer =
+                Offer { sending: sending(known, tunnel), growth, ..Offer::none(tunnel.link, route.dest) };
             offer.add_lots(moves.clone());
             if !offer.lots.is_empty() {
-                let flows = moves.map(|it| (it.flow.id, it.value)).collect();
-                let growth = offer.growth.map_or(0.0, |it| it.rate);
-                self.sent.insert(
-                    tunnel,
-                    Sent {
-                        bulk: offer.bulk,
-                        flows,
-                        lots: offer.lots.clone(),
-                        growth,
-                        sending: offer.sending,
-                        release: None,
-                    },
-                );
+                let harms = moves.map(|it| (it.flow.id, it.value)).collect();
+                self.sent.insert(tunnel, Sent { offer: offer.clone(), harms, release: None });
             }
             if !offer.lots.is_empty() || self.asked_by.contains(&tunnel) {
                 node.notify(tunnel.owner, Body::Offer(offer));
@@ -174,7 +131,8 @@ impl Offers {
             node.want_fresh_flows();
             let flows = node.flows(route.dest);
             self.released().any(|(tunnel, sent, _)| {
-                let shrunk = sent.growth - route.growth(node, &flows, tunnel).rate;
+                let shrunk = sent.offer.growth.map_or(0.0, |growth| growth.rate)
+                    - route.growth(node, &flows, tunnel).rate;
                 shrunk <= MOST_SHRINKING * reports.get(tunnel).map_or(0.0, |hop| hop.capacity)
             })
         }
@@ -183,26 +141,28 @@ impl Offers {
     /// Whether a tunnel that has released firm load is overflowing, or may be for lack of a recent report.
     pub fn is_losing(&self, reports: &Reports) -> bool {
         self.released()
-            .any(|(tunnel, sent, _)| !sent.bulk && reports.get(tunnel).is_none_or(Hop::is_overflowing))
+            .any(|(tunnel, sent, _)| !sent.offer.bulk && reports.get(tunnel).is_none_or(Hop::is_overflowing))
     }
 
     /// Whether a tunnel that has released firm load would still overflow without its `relief`.
     pub fn leaves_overflow(&self, reports: &Reports, relief: impl Fn(Tunnel) -> Rate) -> bool {
         let after = |tunnel| reports.get(tunnel).map(|hop| Hop { firm: hop.firm - relief(tunnel), ..*hop });
         self.released()
-            .any(|(tunnel, sent, _)| !sent.bulk && after(tunnel).is_none_or(|it| it.is_overflowing()))
+            .any(|(tunnel, sent, _)| !sent.offer.bulk && after(tunnel).is_none_or(|it| it.is_overflowing()))
     }
 
     /// Whether the route sends so much into some tunnel that the others' leaving may not end its overflow.
     pub fn is_major_sender(&self, reports: &Reports) -> bool {
-        self.released()
-            .any(|(tunnel, sent, _)| reports.get(tunnel).is_none_or(|hop| sent.sending > hop.capacity / 2.0))
+        self.released().any(|(tunnel, sent, _)| {
+            reports.get(tunnel).is_none_or(|hop| sent.offer.sending > hop.capacity / 2.0)
+        })
     }
 
     /// Whether some tunnel's `relief`, the load that is sure to leave it, falls short of the firm load that
     /// it has released.
     pub fn is_short(&self, relief: impl Fn(Tunnel) -> Rate) -> bool {
-        self.released().any(|(tunnel, sent, release)| !sent.bulk && relief(tunnel) < ROUNDING * release.rate)
+        self.released()
+            .any(|(tunnel, sent, release)| !sent.offer.bulk && relief(tunnel) < ROUNDING * release.rate)
     }
 
     /// Plans moves for the load that has been released, less the `relief` that each tunnel is already sure of.
@@ -216,30 +176,29 @@ impl Offers {
         for (tunnel, sent, Release { rate, clearing_harm, .. }) in self.released() {
             let highest = sent.highest_in(rate);
             let rate = ROUNDING * rate - relief(tunnel);
-            if sent.bulk {
+            if sent.offer.bulk {
                 bulk.insert(tunnel, rate);
             } else {
                 let urgent = clearing_harm == 0.0 || reports.get(tunnel).is_some_and(Hop::is_overflowing);
                 let most_harm = if urgent { f64::INFINITY } else { TOLERANCE * clearing_harm };
                 firm.insert(tunnel, Relief { rate, most_harm, highest });
-                harms.extend(sent.flows.iter().copied());
+                harms.extend(sent.harms.iter().copied());
             }
         }
-        let Some((.., Release { dest, .. })) = self.released().next() else { return };
+        if self.released().next().is_none() {
+            return;
+        }
         // No other change may follow for a minute. So this change also relieves every tunnel that the route
         // overfills by itself, whether or not that tunnel has released anything. A final one does the route's share
         // at every overflow. An owner's answer may be late, and by then all its senders could be on hold.
         for tunnel in survey.paths.values().flatten().map(|step| step.tunnel) {
             let Some(hop) = reports.get(tunnel).filter(|hop| hop.measured) else { continue };
-            let sending = Offer::describing(dest, tunnel, known).sending;
+            let sending = sending(known, tunnel);
             let is_due = planner.is_final && hop.is_overflowing() && self.released().all(|it| it.0 != tunnel);
             let share = if is_due { (sending / hop.firm).min(1.0) } else { 1.0 };
             let excess = sending - relief(tunnel) - share * FILL * hop.capacity;
             if excess > firm.get(&tunnel).map_or(0.0, |it| it.rate) {
-                let high = survey.flows.iter().filter(|it| {
-                    it.priority == Priority::High
-                        && survey.paths.get(&it.path).is_some_and(|path| crosses(path, tunnel))
-                });
+                let high = survey.flows_across(tunnel).filter(|flow| flow.priority == Priority::High);
                 let is_beyond_share =
                     high.map(|flow| flow.rate).sum::<Rate>() > share * HIGH_SHARE * hop.capacity;
                 let highest = if is_beyond_share { Priority::High } else { Priority::Normal };
@@ -260,28 +219,13 @@ impl Offers {
     }
 }
 
-impl Offer {
-    /// An offer that has no lots yet. It says how much firm load the route sends towards the tunnel, and how
-    /// much of that the tunnels before it drop.
-    fn describing(
-        dest: NodeId,
-        tunnel: Tunnel,
-        (Survey { flows, paths, .. }, reports): (&Survey, &Reports),
-    ) -> Self {
-        let mut offer = Self::none(tunnel.link, dest);
-        for (&id, path) in paths {
-            let Some(at) = path.iter().position(|step| step.tunnel == tunnel) else { continue };
-            let is_firm =
-                |flow: &&Flow| flow.path == id && reports.get(tunnel).is_none_or(|hop| !is_bulk(flow, hop));
-            let sending: f64 = flows.iter().filter(is_firm).map(|flow| flow.rate).sum();
-            let before = path[..at].iter().filter_map(|step| reports.get(step.tunnel));
-            offer.sending += sending;
-            offer.hidden +=
-                sending * (1.0 - before.map(|hop| 1.0 / hop.fullness().max(1.0)).product::<f64>());
-        }
-        offer
-    }
+/// The firm load that the route sends towards the tunnel.
+fn sending((survey, reports): (&Survey, &Reports), tunnel: Tunnel) -> Rate {
+    let is_firm = |flow: &&Flow| reports.get(tunnel).is_none_or(|hop| !is_bulk(flow, hop));
+    survey.flows_across(tunnel).filter(is_firm).map(|flow| flow.rate).sum()
+}
 
+impl Offer {
     fn add_lots<'a>(&mut self, moves: impl Iterator<Item = &'a Move>) {
         let mut first = None::<&Move>;
         for it in moves {

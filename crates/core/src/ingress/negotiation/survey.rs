@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::map::Step;
+use crate::ingress::steps::crosses;
+use crate::map::{Step, Tunnel};
 use crate::{Flow, PathId};
 
 /// The route's flows, and its paths as they were when the survey ended.
@@ -12,4 +13,12 @@ pub(super) struct Survey {
     pub(super) paths: BTreeMap<PathId, Vec<Step>>,
     /// See [`holes::must_stay_away`].
     pub(super) avoids_holes: bool,
+}
+
+impl Survey {
+    pub fn flows_across(&self, tunnel: Tunnel) -> impl Iterator<Item = &Flow> {
+        let crossing =
+            Vec::from_iter(self.paths.iter().filter(|(_, path)| crosses(path, tunnel)).map(|(&id, _)| id));
+        self.flows.iter().filter(move |flow| crossing.contains(&flow.path))
+    }
 }

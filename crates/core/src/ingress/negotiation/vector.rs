@@ -33,7 +33,9 @@ pub(in crate::ingress) fn vector_rates(node: &mut Node<'_>, dest: NodeId) -> BTr
 pub(super) struct Reroute {
     dest: NodeId,
     /// The ticket of the latest probe along the new path.
-    pub ticket: u16,
+    ticket: u16,
+    /// That probe has yet to come back.
+    pub is_awaited: bool,
     /// The reports in the latest probe that came back.
     hops: Option<Vec<Hop>>,
     /// As in [`Claim::fresh`].
@@ -46,11 +48,11 @@ impl Reroute {
     /// Sends a probe through `link`, to learn which tunnels the path through that next hop crosses.
     pub fn explore(node: &mut Node<'_>, probes: &mut Probes, dest: NodeId, link: LinkId) -> Self {
         let ticket = probes.send(node, (dest, None), vec![link], Purpose::Query(0.0));
-        Self { dest, ticket, hops: None, fresh: 0, granted: None }
+        Self { dest, ticket, is_awaited: true, hops: None, fresh: 0, granted: None }
     }
 
     pub fn hear(&mut self, now: Time, probe: &Probe) {
-        if probe.ticket == self.ticket {
+        if probe.ticket == self.ticket && std::mem::take(&mut self.is_awaited) {
             (self.hops, self.granted) = (Some(probe.hops.clone()), (probe.granted() > 0.0).then_some(now));
         }
     }
@@ -71,14 +73,13 @@ impl Reroute {
         Purpose::Reserve(Claim { least: rate, ..Claim::whole(Elasticity::Steady, rate.max(1.0), self.fresh) })
     }
 
-    /// Claims room on the tunnels of the new path that the `present` path does not cross. Returns the claim's
-    /// ticket, or `None` if the new path is unknown.
-    pub fn claim(&mut self, node: &mut Node<'_>, probes: &mut Probes, present: &[Step]) -> Option<u16> {
-        let to = self.path(node.me())?;
+    /// Claims room on the tunnels of the new path that the `present` path does not cross, unless the new one is unknown.
+    pub fn claim(&mut self, node: &mut Node<'_>, probes: &mut Probes, present: &[Step]) {
+        self.is_awaited = self.hops.is_some();
+        let Some(to) = self.path(node.me()) else { return };
         let rate = vector_rates(node, self.dest).remove(&self.dest).unwrap_or(0.0);
         self.fresh = fresh(present, &to);
         self.ticket = probes.send(node, (self.dest, None), links(&to), self.reserve(rate));
-        Some(self.ticket)
     }
 
     /// Shrinks a grant that will not be used to next to nothing, so that it keeps nobody else out.

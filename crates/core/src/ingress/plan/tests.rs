@@ -153,10 +153,10 @@ fn bursts_that_may_only_be_queued_leave_for_a_near_road_but_not_for_a_far_or_los
 
 #[test]
 fn a_flow_that_is_barred_from_a_road_keeps_no_other_off_it() {
-    use crate::ingress::faults::{Fault, Victims};
+    use crate::ingress::faults::Fault;
     static FAULTS: std::sync::LazyLock<Faults> = std::sync::LazyLock::new(|| {
-        let victims = Victims { flows: [FlowId(0)].into(), ..Victims::default() };
-        Faults { known: vec![Fault::new(Time(0), road(1), victims)], ..Faults::default() }
+        let kinds = [crate::FlowKind::Single(FlowId(0))].into();
+        Faults { known: vec![Fault::new(Time(0), road(1), kinds)], ..Faults::default() }
     });
     let moves = moves([loaded(0, 105.0), loaded(1, 0.0), loaded(2, 99.0)], (0, &[10.0, 9.5], false), |it| {
         it.faults = Some(&FAULTS);

@@ -430,7 +430,7 @@ fn overflow(route: &Route, flows: &[Flow], first: &[Step]) -> Vec<Step> {
 }
 
 fn ago(now: Time, span: Span) -> Time {
-    Time(now.0.saturating_sub(span.0))
+    now - span
 }
 
 fn round_trip(path: &[Step]) -> Span {

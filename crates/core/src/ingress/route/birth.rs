@@ -86,7 +86,7 @@ impl Route {
         let ranked = ByPriority::from_fn(|it| self.cheapest_first(node, &open, it, expected[it]));
         let mut refuges = Vec::new();
         for kind in self.faults.singled_out() {
-            let is_open = |id: &PathId| !self.faults.closes_to(kind, *id, &self.paths[id].steps);
+            let is_open = |id: &PathId| !self.faults.closes(Some(kind), *id, &self.paths[id].steps);
             refuges.extend(ranked.normal.iter().map(|it| it.0).filter(is_open).map(|id| (kind, id)));
         }
         let births = ByPriority::from_fn(|priority| {
@@ -150,7 +150,7 @@ impl Route {
                 overflow += (hop.fullness() - OVERFLOWING).max(0.0);
                 tolls += toll(&hop, rate);
             }
-            if self.faults.closes(*id, steps) {
+            if self.faults.closes(None, *id, steps) {
                 overflow = f64::INFINITY;
             }
             let delay = if steps.is_empty() { node.vector.metric(self.dest) } else { length(steps) };

@@ -13,7 +13,7 @@ use crate::ingress::steps::URGENT;
 use crate::map::{RECENT_MAP, is_longer, length};
 use crate::node::Node;
 use crate::wire::Hop;
-use crate::{Flow, FlowId, PathId, Priority, Rate, Span, Time};
+use crate::{Flow, FlowId, Priority, Rate, Span, Time};
 
 /// The id of the stand-in for a route's next call.
 pub(in crate::ingress) const NEXT_CALL: FlowId = FlowId(u32::MAX);
@@ -70,19 +70,9 @@ impl Route {
         if self.calls.is_some() && is_vital { KEPT_FOR_CALLS } else { KEPT_UNUSED }
     }
 
-    /// The flows that are between two of their bursts, each with the path that its next packet will take.
-    fn paused_flows(&self, node: &mut Node<'_>) -> Vec<Flow> {
-        let paused = node.ended_to(self.dest).into_iter().filter_map(|ended| ended.paused);
-        let path = |flow: &Flow| {
-            let id = self.moved.get(&flow.id).map_or(flow.path, |it| it.0);
-            if self.paths.contains_key(&id) { id } else { PathId::VECTOR }
-        };
-        paused.map(|flow| Flow { path: path(&flow), ..flow }).collect()
-    }
-
     /// Whether a flow sends bursts again and again. The route then has to know the capacities of its paths.
     pub fn has_bursts(&self, node: &mut Node<'_>) -> bool {
-        self.living_flows(node).any(|flow| flow.recurring_peak() > 0.0)
+        node.living_flows(self.dest).iter().any(|flow| flow.recurring_peak() > 0.0)
     }
 
     /// Whether the flow's bursts overflow its path.
@@ -96,7 +86,7 @@ impl Route {
 
     /// Judges the flows' bursts by the `loss` of their streams, where that is known.
     pub fn judge_bursts(&mut self, node: &mut Node<'_>, loss: impl Fn(&Flow) -> Option<StreamLoss>) {
-        let flows: Vec<_> = self.living_flows(node).collect();
+        let flows = node.living_flows(self.dest);
         self.burst_prices.retain(&flows);
         for flow in flows.iter().filter(|flow| flow.bursts.is_some()) {
             if let Some((capacity, loss)) = self.narrowest_for(flow).zip(loss(flow)) {
@@ -109,7 +99,7 @@ impl Route {
     /// only the bursts that room was claimed for.
     pub(super) fn try_bursts(&mut self, node: &mut Node<'_>, moves: &[(Move, Vec<Hop>)]) {
         let moves: BTreeMap<_, _> = moves.iter().map(|(it, hops)| (it.flow.id, (it, hops))).collect();
-        for flow in self.living_flows(node) {
+        for flow in node.living_flows(self.dest) {
             if let Some((it, hops)) = moves.get(&flow.id)
                 && let Some((capacity, from)) = narrowest(hops).zip(self.paths.get(&it.flow.path))
             {
@@ -122,13 +112,9 @@ impl Route {
         }
     }
 
-    fn living_flows(&self, node: &mut Node<'_>) -> impl Iterator<Item = Flow> + use<> {
-        node.flows(self.dest).into_iter().chain(self.paused_flows(node))
-    }
-
     /// Forgets where the flows that have ended were moved to.
     pub(super) fn forget_ended(&mut self, node: &mut Node<'_>) {
-        let living: BTreeSet<_> = self.living_flows(node).map(|flow| flow.id).collect();
+        let living: BTreeSet<_> = node.living_flows(self.dest).iter().map(|flow| flow.id).collect();
         self.moved.retain(|flow, _| living.contains(flow));
     }
 
@@ -139,13 +125,10 @@ impl Route {
         let mut is_slow = |node: &Node<'_>, path| {
             is_longer(self.length_of(node, path), URGENT, cx.graph(node, RECENT_MAP).distance(self.dest))
         };
-        let mut paused = self.paused_flows(node);
+        let mut paused = node.paused_flows(self.dest);
         paused.retain(|flow| is_slow(node, flow.path) || self.is_outrun_by(flow));
-        if !paused.is_empty() {
-            let running: BTreeSet<_> = flows.iter().map(|flow| flow.id).collect();
-            flows.extend(paused.into_iter().filter(|flow| !running.contains(&flow.id)));
-            flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
-        }
+        flows.extend(paused);
+        flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
         if self.calls.is_some_and(|calls| node.now - calls.ended < FADING)
             && let Some(rate) = self.call_rate()
             && is_slow(node, self.newborn())

@@ -20,12 +20,13 @@ pub(super) use self::repair::Granted;
 use self::repair::Second;
 pub use self::restart::SavedPath;
 use super::bursts::BurstPrices;
+use super::context::Context;
 use super::faults::Faults;
 use super::plan::Move;
 use super::probes::{Probes, is_same, steps};
 use super::steps::{crosses, links, nodes};
 use crate::link::{FAILED, LAST_RESORT};
-use crate::map::{Graph, Step, Tunnel, length};
+use crate::map::{FRESH_MAP, Graph, Step, Tunnel, length};
 use crate::node::Node;
 use crate::owner::{FILL, has_jumped};
 use crate::vector::FlowHold;
@@ -342,16 +343,22 @@ impl Route {
     }
 
     /// Probes the detours that go unconfirmed, and drops them if that does not help. Returns when to call it again.
-    pub fn check_silence(&mut self, node: &mut Node<'_>, probes: &mut Probes) -> Time {
+    pub fn check_silence(&mut self, node: &mut Node<'_>, cx: &mut Context) -> Time {
         let now = node.now;
         let absent = self.absence.paths.clone();
         let limit = |id| if absent.contains(&id) { CONFIRMED_AFTER_RESTART } else { CONFIRMED_WITHIN };
-        self.abandon(node, |id, path| now - path.confirmed >= limit(id));
+        let is_overdue = |id, path: &Path| now - path.confirmed >= limit(id);
+        // On a host that is short of time, probes are slow on sound paths too.
+        let slow = self.detours().filter(|&(id, path)| node.vector.is_late && is_overdue(id, path));
+        for id in Vec::from_iter(slow.map(|(id, _)| id)) {
+            self.confirm_by_map(&cx.graph(node, FRESH_MAP), id, now - DOUBTED_AFTER);
+        }
+        self.abandon(node, is_overdue);
         let due = |(id, path): (PathId, &Path)| {
             path.confirmed + if path.doubted > path.confirmed { limit(id) } else { DOUBTED_AFTER }
         };
         for id in self.detours().filter(|&it| due(it) <= now).map(|it| it.0).collect::<Vec<_>>() {
-            self.probe(node, probes, id, Purpose::Survey);
+            self.probe(node, &mut cx.probes, id, Purpose::Survey);
             self.paths.entry(id).and_modify(|path| path.doubted = now);
         }
         self.detours().map(due).min().unwrap_or(Time::NEVER)

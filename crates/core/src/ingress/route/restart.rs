@@ -4,12 +4,10 @@
 //! between the ends have not changed, and the room that the flows had on them is still theirs. A detour that is kept is
 //! probed like any other, and is dropped if it does not lead to the destination soon after that is back.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use super::{Path, Route, Second};
-use crate::ingress::faults::{Fault, Victims};
+use crate::ingress::faults::{Fault, kinds_of};
 use crate::ingress::probes::{Probes, steps};
 use crate::ingress::steps::{crosses, nodes};
 use crate::link::LAST_RESORT;
@@ -18,7 +16,7 @@ use crate::node::Node;
 use crate::vector::Vector;
 use crate::vector::spans_last_resort;
 use crate::wire::{Hop, Purpose};
-use crate::{Cause, Event, FlowId, LinkId, Metric, NodeId, PathId, Span, Time};
+use crate::{Cause, Event, FlowId, FlowKind, LinkId, Metric, NodeId, PathId, Priority, Service, Span, Time};
 
 /// How long a detour's last tunnel may be down while the destination has a route. Tunnels go and come back one by one.
 const LAGS_BY: Span = Span::secs(1);
@@ -47,9 +45,20 @@ pub struct SavedPath {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct SavedFault {
-    victims: Victims,
+    victims: SavedKinds,
     /// For each tunnel of the path, whether it is still suspected.
     suspects: Vec<bool>,
+}
+
+/// A set of [`FlowKind`]s.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+struct SavedKinds {
+    priorities: Vec<Priority>,
+    services: Vec<Service>,
+    flows: Vec<FlowId>,
+    /// Version 0.4.1 refuses a handover without this.
+    spared: Vec<FlowId>,
 }
 
 impl SavedPath {
@@ -68,7 +77,13 @@ impl SavedPath {
 
     fn of_fault(fault: &Fault) -> Option<Self> {
         let suspects = fault.steps.iter().map(|step| fault.suspects.contains(&step.tunnel)).collect();
-        let dark = Some(SavedFault { victims: fault.victims.clone(), suspects });
+        let mut victims = SavedKinds::default();
+        fault.kinds.iter().for_each(|kind| match *kind {
+            FlowKind::Single(id) => victims.flows.push(id),
+            FlowKind::Service(service) => victims.services.push(service),
+            FlowKind::Priority(priority) => victims.priorities.push(priority),
+        });
+        let dark = Some(SavedFault { victims, suspects });
         Some(Self { dark, ..Self::unused(&fault.steps)? })
     }
 
@@ -80,10 +95,11 @@ impl SavedPath {
 
     fn fault(&self, node: &Node<'_>) -> Option<Fault> {
         let SavedFault { victims, suspects } = self.dark.clone()?;
-        let steps = self.steps(node);
-        let suspects: BTreeSet<_> =
-            steps.iter().zip(suspects).filter(|it| it.1).map(|it| it.0.tunnel).collect();
-        (!suspects.is_empty()).then(|| Fault { suspects, ..Fault::new(node.now, steps, victims) })
+        let kinds = kinds_of(victims.priorities, victims.services, victims.flows);
+        let mut fault = Fault::new(node.now, self.steps(node), kinds.collect());
+        let suspects = fault.steps.iter().zip(suspects).filter(|(_, is_suspect)| *is_suspect);
+        fault.suspects = suspects.map(|(step, _)| step.tunnel).collect();
+        (!fault.suspects.is_empty()).then_some(fault)
     }
 }
 

@@ -1,8 +1,8 @@
-//! Keeps a detour whose probe was turned back because a control stream is crowded.
+//! Keeps a detour whose probes are turned back by a crowded control stream, or are slow on a host that is short of time.
 //!
-//! Such a probe says nothing against its path. If the detour were dropped for it, its flows would overload the tunnel
-//! that they had left, and crowd the stream further. The map tells of every failure too, at a cost that does not grow
-//! with the number of routes, so it stands in for the probe.
+//! That says nothing against its path, since a probe that meets a failure comes home and tells of it. If the detour were
+//! dropped, its flows would overload the tunnel that they had left. The map tells of every failure too, at a cost that
+//! does not grow with the number of routes, so it stands in for the probe.
 
 use super::Route;
 use crate::map::Graph;
