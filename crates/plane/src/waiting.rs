@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
-use neap_core::{NodeId, Span, Time};
+use neap_core::{ByPriority, NodeId, Priority, Span, Time};
 use neap_packet::{DataPacket, Fate, IpPacket, STALE_AFTER, contents, legacy};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -31,6 +31,8 @@ pub struct Key {
     hosts: u64,
     /// The node that the host's packet is for, if that is known. What goes to another does not wait behind it.
     node: Option<NodeId>,
+    /// A higher priority neither waits behind a lower one nor leaves it room.
+    priority: Priority,
 }
 
 #[derive(Default)]
@@ -61,7 +63,7 @@ impl Queue {
 struct Mail {
     /// The nodes whose lines want to know of the room on their way.
     questions: BTreeSet<NodeId>,
-    answers: BTreeMap<NodeId, Room>,
+    answers: BTreeMap<NodeId, ByPriority<Room>>,
 }
 
 pub struct Waiting {
@@ -113,7 +115,7 @@ impl Waiting {
     }
 
     /// Gives the lines news of their room, and takes the nodes for which they want some.
-    pub fn exchange_room(&self, answers: BTreeMap<NodeId, Room>) -> BTreeSet<NodeId> {
+    pub fn exchange_room(&self, answers: BTreeMap<NodeId, ByPriority<Room>>) -> BTreeSet<NodeId> {
         let mut mail = self.mail.lock();
         mail.answers.extend(answers);
         std::mem::take(&mut mail.questions)
@@ -134,12 +136,18 @@ impl Waiting {
     /// A relay has a line for each flow that headers tell apart. At the two ends a line has what goes from one address to
     /// another, and ports are left out, as fragments have none. There TCP has a line to itself, since it stops sending
     /// while it waits, and so soon catches up.
-    pub(crate) fn key(&self, me: NodeId, source: Source, bytes: &mut [u8], node: Option<NodeId>) -> Key {
+    pub(crate) fn key(
+        &self,
+        me: NodeId,
+        source: Source,
+        bytes: &mut [u8],
+        (node, priority): (Option<NodeId>, Priority),
+    ) -> Key {
         if let Source::Tunnel(sender) = source
             && let Some(packet) = DataPacket::parse(bytes).ok().filter(|it| it.header.dest != me)
         {
             let flow = (packet.ingress(sender), packet.header.dest, packet.header.flow.hash);
-            return Key { hosts: self.hasher.hash_one(flow), node };
+            return Key { hosts: self.hasher.hash_one(flow), node, priority: packet.header.priority };
         }
         let inner = match source {
             Source::Host | Source::Own(_) => bytes,
@@ -149,7 +157,7 @@ impl Waiting {
         };
         let flow = IpPacket::parse(inner).ok().map(|inner| inner.five_tuple());
         let flow = flow.map(|flow| (flow.addresses, i32::from(flow.protocol) == libc::IPPROTO_TCP));
-        Key { hosts: self.hasher.hash_one((source == Source::Host, flow)), node }
+        Key { hosts: self.hasher.hash_one((source == Source::Host, flow)), node, priority }
     }
 
     /// Takes a packet that is yet to be tried, if it would overtake others. Says whether it did.
@@ -264,7 +272,7 @@ impl Serving<'_> {
             let mut questions = BTreeSet::new();
             keyless.clear();
             lines.retain(|&key, line| {
-                questions.extend(line.adjust(now, |node| answers.get(&node).copied()));
+                questions.extend(line.adjust(now, |node| Some(answers.get(&node)?[key.priority])));
                 expired.extend(line.expire(now, was_paused, sizes));
                 if is_new && line.retry(now, sizes, &mut place) {
                     moving.insert(key);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use neap_core::wire::Hop;
-use neap_core::{NodeId, PathId, Span, Time, UNHINDERED};
+use neap_core::{ByPriority, NodeId, PathId, Priority, Span, Time, UNHINDERED};
 use neap_plane::Room;
 
 use crate::context::Context;
@@ -27,10 +27,11 @@ pub struct CatchingUp {
     paced: usize,
 }
 
-/// The capacity of a tunnel that has not been measured is a lower bound, which rises with its load. Bulk makes way.
-fn growth(hop: &Hop) -> f64 {
+/// The capacity of a tunnel that has not been measured is a lower bound, which rises with its load. Bulk makes way, and
+/// so does some of the load of lower priorities.
+fn growth(hop: &Hop, priority: Priority) -> f64 {
     let capacity = if hop.measured { hop.capacity } else { hop.capacity.max(LEAST_CAPACITY) };
-    FILL * capacity / hop.firm.max(1.0)
+    FILL * capacity / (hop.firm - hop.yields.to(priority)).max(1.0)
 }
 
 impl CatchingUp {
@@ -39,7 +40,8 @@ impl CatchingUp {
         let mut answers = BTreeMap::new();
         for (dest, asked) in std::mem::take(&mut self.asked) {
             if let Some(growth) = least_growth(cx, now, dest) {
-                answers.insert(dest, Room { asked, growth });
+                answers
+                    .insert(dest, ByPriority::from_fn(|priority| Room { asked, growth: growth[priority] }));
                 self.answered.insert(dest, now);
             } else if now - asked < PATIENCE {
                 self.asked.insert(dest, asked);
@@ -68,12 +70,13 @@ impl CatchingUp {
 }
 
 /// Traces all the paths to the node. Gives nothing until each has been seen to its end.
-fn least_growth(cx: &mut Context, now: Time, dest: NodeId) -> Option<f64> {
+fn least_growth(cx: &mut Context, now: Time, dest: NodeId) -> Option<ByPriority<f64>> {
     cx.router.table().next_hop(dest)?;
     let paths = cx.detour_views(now, dest).into_iter().map(|it| it.id).chain([PathId::VECTOR]);
     let traces: Vec<_> = paths.map(|path| cx.router.trace(now, dest, path)).collect();
-    traces.into_iter().try_fold(f64::INFINITY, |least, hops| {
-        let hops = hops.filter(|hops| hops.last().is_some_and(|hop| hop.to == dest))?;
-        Some(hops.iter().map(growth).fold(least, f64::min))
-    })
+    let is_whole = |hops: &Vec<Hop>| hops.last().is_some_and(|hop| hop.to == dest);
+    let hops = traces.into_iter().map(|hops| hops.filter(is_whole)).collect::<Option<Vec<_>>>()?.concat();
+    Some(ByPriority::from_fn(|priority| {
+        hops.iter().map(|hop| growth(hop, priority)).fold(f64::INFINITY, f64::min)
+    }))
 }

@@ -570,6 +570,24 @@ fn a_high_flow_that_catches_up_does_not_wait_for_a_flood_of_low_priority() {
 }
 
 #[test]
+fn a_high_flow_soon_catches_up_after_a_long_wait_though_a_load_between_the_same_hosts_fills_its_tunnel() {
+    let mut network = Network::new(2, &[(1, 2)]);
+    narrow(&mut network, 1, 2, 4.0, 100);
+    network.start_all();
+    let (game, load) = (network.stream(1, 2, 100), network.load(1, 2, "10.9.0.2", 1, 4.2)[0]);
+    (network[game].tos, network[game].every, network[load].tos) = (46 << 2, Span::millis(10), 8 << 2);
+    network.run_for(Span::secs(15));
+    network.stop(2);
+    network.run_for(Span::secs(3));
+    network.start(2);
+    network.run_for(Span::secs(10));
+    let first = network[game].sent.len();
+    network.run_for(Span::secs(5));
+    let longest = network[game].arrived_since(first).map(|it| it.delay).max().unwrap();
+    assert!(longest < Span::millis(50), "{longest:?}");
+}
+
+#[test]
 fn a_thin_flow_of_another_priority_does_not_make_catching_up_overfill_a_tunnel() {
     for tos in [8 << 2, 46 << 2] {
         let mut network = Network::new(2, &[]);

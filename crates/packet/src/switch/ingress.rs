@@ -150,6 +150,11 @@ impl Switch {
         })
     }
 
+    /// The priority that a packet of the host's will have.
+    pub fn priority_of(&mut self, packet: &mut [u8]) -> Option<neap_core::Priority> {
+        self.recorder.priority_of(&IpPacket::parse(packet).ok()?)
+    }
+
     /// Counts a packet of the host's as lost, because it is dropped here without having been sent.
     pub fn count_unsent(&mut self, now: Time, view: View<'_>, packet: &mut [u8]) {
         if let Ok(inner) = IpPacket::parse(packet)

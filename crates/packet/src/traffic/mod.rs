@@ -537,6 +537,12 @@ impl Recorder {
         self.checker.count_sent(tenancy, bytes);
     }
 
+    #[cold]
+    pub(crate) fn priority_of(&mut self, packet: &IpPacket<'_>) -> Option<Priority> {
+        let tenancy = self.checker.whose_loss(&self.traffic.tenants, packet)?;
+        Some(self.classifier.classify(&self.traffic.classes, &Dissection::of(packet), tenancy).priority())
+    }
+
     /// Chooses the class and path of a packet that enters the overlay here. Once it is sent, call [`Self::count_flow`].
     pub fn place<'a>(
         &mut self,

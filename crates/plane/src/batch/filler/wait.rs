@@ -1,6 +1,6 @@
 //! Decides which packets wait for a route, a record or a key, and tries them again.
 
-use neap_core::NodeId;
+use neap_core::{NodeId, Priority};
 use neap_packet::{DataPacket, Fate, IpPacket, Switch};
 
 use super::Filler;
@@ -150,7 +150,12 @@ impl Filler<'_> {
             return;
         }
         let (source, mut bytes) = (Source::Own(dest), packet.to_vec());
-        let key = self.plane.waiting.key(self.snapshot.table.me(), source, &mut bytes, Some(dest));
+        let key = self.plane.waiting.key(
+            self.snapshot.table.me(),
+            source,
+            &mut bytes,
+            (Some(dest), Priority::Normal),
+        );
         let (since, until) = (self.now, self.now + RESTART_WAIT);
         let packet = Packet { since, until, fate, source, dest: Some(dest), has_arrived: false, bytes };
         if !self.plane.waiting.add(self.now, key, packet, self.snapshot) {
@@ -168,8 +173,11 @@ impl Filler<'_> {
     }
 
     fn line_key(&self, source: Source, bytes: &mut [u8], switch: &mut Switch) -> waiting::Key {
-        let node = if source == Source::Host { self.node_for(bytes, switch) } else { None };
-        self.plane.waiting.key(self.snapshot.table.me(), source, bytes, node)
+        let way = match source {
+            Source::Host => (self.node_for(bytes, switch), switch.priority_of(bytes).unwrap_or_default()),
+            _ => (None, Priority::Normal),
+        };
+        self.plane.waiting.key(self.snapshot.table.me(), source, bytes, way)
     }
 
     fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) -> Packet {
