@@ -7,9 +7,10 @@
 //! - `link` measures each tunnel and carries messages over it reliably;
 //! - `vector` is the distance vector, which gives each destination one next hop;
 //! - `map` lists all the tunnels in the network;
-//! - `node` lends those layers to the next two;
+//! - `readings` keeps what the forwarding plane has counted, and `mailbox` the probes and notices that wait;
 //! - `owner` shares out the room on this node's tunnels;
-//! - `ingress` puts this node's own flows on detours round full tunnels;
+//! - `ingress` puts this node's own flows on detours round full tunnels. It and `owner` each see the layers above
+//!   through a `View` of their own;
 //! - `census` asks other nodes about themselves, for the operator;
 //! - `router` joins them all.
 //!
@@ -20,9 +21,10 @@
 mod census;
 mod ingress;
 mod link;
+mod mailbox;
 mod map;
-mod node;
 mod owner;
+mod readings;
 mod router;
 mod types;
 mod vector;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::route::{METERED_WITHIN, Route};
-use crate::node::Node;
+use super::view::View;
 use crate::{NodeId, PathId, Rate, Time};
 
 #[derive(Clone, Default)]
@@ -20,7 +20,7 @@ pub(super) struct Baselines {
 
 impl Baselines {
     /// Notes the loads of the changes whose flows have been metered in full. Call it with every round of hellos.
-    pub fn tick(&mut self, node: &mut Node<'_>) {
+    pub fn tick(&mut self, node: &View<'_>) {
         let now = node.now;
         while let Some(old) = self.loads.first_entry().filter(|it| now - it.key().0 > node.vector.law.hold) {
             old.remove();
@@ -29,7 +29,7 @@ impl Baselines {
         if node.vector.last_switch <= since {
             return;
         }
-        for dest in node.all_flows().chunk_by(|a, b| a.dest == b.dest).map(|flows| flows[0].dest) {
+        for dest in node.running().flows.chunk_by(|a, b| a.dest == b.dest).map(|flows| flows[0].dest) {
             if let Some(at) =
                 node.vector.switched(now, dest).filter(|&at| since < at && at <= self.noted_until)
             {
@@ -41,7 +41,7 @@ impl Baselines {
     }
 
     /// Tells the route of the change that started its hold, if that was one of the next hop.
-    pub fn hand_over(&self, node: &Node<'_>, route: &mut Route) {
+    pub fn hand_over(&self, node: &View<'_>, route: &mut Route) {
         let dest = route.dest;
         if let Some(at) = node.vector.switched(node.now, dest) {
             let load = |path| self.loads.get(&(at, dest, path)).copied().unwrap_or(0.0);

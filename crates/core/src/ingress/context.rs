@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use super::pairs::Shared;
 use super::probes::Probes;
+use super::view::View;
 use crate::map::{Graph, Map};
-use crate::node::Node;
 use crate::{NodeId, Span};
 
 /// How often the paths of a route with few flows are probed. A detour then survives the loss of one probe,
@@ -44,7 +44,7 @@ pub(crate) struct Context {
 
 impl Context {
     /// See [`Map::graph`].
-    pub fn graph(&mut self, node: &Node<'_>, staleness: Span) -> Arc<Graph> {
+    pub fn graph(&mut self, node: &View<'_>, staleness: Span) -> Arc<Graph> {
         self.map.graph(node.now, node.vector, staleness)
     }
 }

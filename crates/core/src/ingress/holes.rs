@@ -6,14 +6,14 @@
 
 use super::context::Context;
 use super::steps::URGENT;
+use super::view::View;
 use crate::link::NEARLY_FAILED;
 use crate::map::{FRESH_MAP, Step, is_longer, length};
-use crate::node::Node;
 use crate::vector::spans_last_resort;
 use crate::{Flow, Metric, NodeId};
 
 /// Whether these `flows`, which are all those of one route, are kept off holes that they would pass.
-pub(super) fn must_stay_away(node: &Node<'_>, cx: &mut Context, flows: &[Flow]) -> bool {
+pub(super) fn must_stay_away(node: &View<'_>, cx: &mut Context, flows: &[Flow]) -> bool {
     let Some(first) = flows.first() else { return false };
     node.now - cx.map.hole_found.min(node.vector.changed(first.dest)) < node.vector.law.hold
         && (cx.graph(node, FRESH_MAP).holes.values().max())
@@ -27,7 +27,7 @@ pub(super) fn is_worse_than_a_hole(path: &[Step]) -> bool {
 
 /// Whether the route should save its one change until its flows may go back. It should if every other path is
 /// urgently slow, since a hold that began now would keep them on one for that much longer.
-pub(super) fn is_worth_waiting(node: &mut Node<'_>, cx: &mut Context, dest: NodeId) -> bool {
+pub(super) fn is_worth_waiting(node: &View<'_>, cx: &mut Context, dest: NodeId) -> bool {
     let flows = node.flows(dest);
     if node.vector.may_settle(node.now, dest) || !must_stay_away(node, cx, &flows) {
         return false;

@@ -33,6 +33,7 @@ mod steps;
 mod stranded;
 mod switch;
 mod together;
+mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -51,9 +52,9 @@ use self::route::{FEW_FLOWS, Route};
 use self::steps::{URGENT, links};
 use self::stranded::Stranded;
 use self::switch::Switch;
+pub(crate) use self::view::View;
 use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
-use crate::node::Node;
 use crate::vector::{Vector, spans_last_resort};
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release};
 use crate::{DetourView, Flow, FlowKind, Metric, NodeId, PathId, Span, Time};
@@ -110,7 +111,7 @@ pub(crate) struct Ingress {
 ///
 /// The end of a shunning may come long after any change of topology. Only an `urgent` move is worth that risk of a flap.
 fn fresh_mends(
-    node: &Node<'_>,
+    node: &View<'_>,
     cx: &mut Context,
     route: &Route,
     (seen, under): (&mut Time, Metric),
@@ -130,7 +131,7 @@ fn fresh_mends(
 
 /// Whether the route should save its one change for a far shorter path that will soon open. A tunnel that the
 /// route has just left is shunned for some seconds more, and a hold that began now would outlast that.
-fn is_worth_waiting(node: &mut Node<'_>, cx: &mut Context, dest: NodeId) -> bool {
+fn is_worth_waiting(node: &View<'_>, cx: &mut Context, dest: NodeId) -> bool {
     let graph = cx.graph(node, RECENT_MAP);
     let awaits_shunned = node.now - node.vector.changed(dest) < LONGEST_SHUN * 2
         && is_longer(graph.distance(dest), URGENT, graph.distance_unshunned(dest))
@@ -142,7 +143,7 @@ fn is_worth_waiting(node: &mut Node<'_>, cx: &mut Context, dest: NodeId) -> bool
 impl Entry {
     /// Answers a tunnel's request for an offer, and starts a negotiation if none is running. Returns false if
     /// no offer will be made for now.
-    fn answer(&mut self, node: &mut Node<'_>, cx: &mut Context, tunnel: Tunnel) -> bool {
+    fn answer(&mut self, node: &mut View<'_>, cx: &mut Context, tunnel: Tunnel) -> bool {
         let (Self { route, negotiation, .. }, Some(&hop)) = (self, cx.probes.reports.get(tunnel)) else {
             return false;
         };
@@ -162,7 +163,7 @@ impl Entry {
     }
 
     /// Does the route's work that is due. Returns when more is due, or `None` if the entry is no longer needed.
-    fn tend(&mut self, node: &mut Node<'_>, cx: &mut Context) -> Option<Time> {
+    fn tend(&mut self, node: &mut View<'_>, cx: &mut Context) -> Option<Time> {
         let (now, route) = (node.now, &mut self.route);
         let absence = route.watch_absence(node, &mut cx.probes);
         if absence != Time::NEVER {
@@ -277,9 +278,9 @@ impl Ingress {
     /// Calls `act` on the destination's entry, creating it if need be, and then does whatever has become due.
     fn with(
         &mut self,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         dest: NodeId,
-        act: impl FnOnce(&mut Entry, &mut Node<'_>, &mut Context),
+        act: impl FnOnce(&mut Entry, &mut View<'_>, &mut Context),
     ) {
         let (route, next_refresh) = (|| Route::new(dest), node.now + SLOWEST_REFRESH);
         let new = || Entry {
@@ -308,14 +309,14 @@ impl Ingress {
     }
 
     /// Tends the route that is most overdue. Returns false if none is due.
-    pub fn tend_next(&mut self, node: &mut Node<'_>) -> bool {
+    pub fn tend_next(&mut self, node: &mut View<'_>) -> bool {
         let next = self.timers.first().filter(|(due, _)| *due <= node.now).copied();
         next.map(|(_, dest)| self.with(node, dest, |_, _, _| {})).is_some()
     }
 
     /// Looks for flows that the vector keeps on a path half as long again as the map's shortest, as happens
     /// while a relay's route is on hold, and for flows whose bursts their path may not pass. Call it with every round of hellos.
-    pub fn tick(&mut self, node: &mut Node<'_>) {
+    pub fn tick(&mut self, node: &mut View<'_>) {
         let now = node.now;
         self.cx.probes.expire(now);
         self.traces.retain(|_, trace| now - trace.at < TRACE_KEEPS * 2);
@@ -329,9 +330,9 @@ impl Ingress {
             return;
         }
         self.next_comparison = now + COMPARE_EVERY;
-        let mut dests: BTreeSet<_> = node.all_flows().iter().map(|flow| flow.dest).collect();
+        let mut dests: BTreeSet<_> = node.running().flows.iter().map(|flow| flow.dest).collect();
         dests.extend(node.all_ended().iter().map(|ended| ended.dest));
-        let (running, ended) = (node.all_flows(), node.all_ended());
+        let (running, ended) = (node.running().flows, node.all_ended());
         let living = running.iter().chain(ended.iter().filter_map(|ended| ended.paused.as_ref()));
         let bursty: BTreeSet<_> = living.filter(|it| it.recurring_peak() > 0.0).map(|it| it.dest).collect();
         for dest in dests {
@@ -356,13 +357,13 @@ impl Ingress {
     }
 
     /// The paths of each route that has detours.
-    pub fn save(&self, node: &mut Node<'_>) -> Vec<(NodeId, Vec<SavedPath>)> {
+    pub fn save(&self, node: &View<'_>) -> Vec<(NodeId, Vec<SavedPath>)> {
         let entries =
             self.entries.iter().filter(|(_, it)| it.route.has_detours() || it.route.second().is_some());
         entries.map(|(&dest, entry)| (dest, entry.route.save(node))).collect()
     }
 
-    pub fn resume(&mut self, node: &mut Node<'_>, dest: NodeId, paths: &[SavedPath]) {
+    pub fn resume(&mut self, node: &mut View<'_>, dest: NodeId, paths: &[SavedPath]) {
         self.with(node, dest, |entry, node, cx| {
             entry.route.resume(node, paths, &mut cx.next_path);
             if entry.route.second().is_some() {
@@ -380,7 +381,7 @@ impl Ingress {
         self.entries.get(&dest).is_some_and(|entry| entry.route.has_detours())
     }
 
-    pub fn hear_probe(&mut self, node: &mut Node<'_>, probe: &Probe) {
+    pub fn hear_probe(&mut self, node: &mut View<'_>, probe: &Probe) {
         let Some(sent) = self.cx.probes.answered(probe) else { return };
         if let (Purpose::Trace, Some(path)) = (probe.purpose, sent.path) {
             let hops = probe.hops.iter().copied().filter(|hop| hop.cost.is_finite()).collect();
@@ -401,7 +402,7 @@ impl Ingress {
         }
     }
 
-    pub fn hear_turned_back(&mut self, node: &Node<'_>, ticket: u16) {
+    pub fn hear_turned_back(&mut self, node: &View<'_>, ticket: u16) {
         if let Some(sent) = self.cx.probes.give_up(ticket)
             && let Some((entry, path)) = self.entries.get_mut(&sent.dest).zip(sent.path)
         {
@@ -409,7 +410,7 @@ impl Ingress {
         }
     }
 
-    pub fn hear_receipt(&mut self, node: &mut Node<'_>, dest: NodeId, receipt: &Receipt) {
+    pub fn hear_receipt(&mut self, node: &mut View<'_>, dest: NodeId, receipt: &Receipt) {
         let watch = self.monitor.watches.get_mut(&dest);
         let Some(tested) = watch.and_then(|watch| watch.hear_receipt(node, receipt)) else { return };
         if self.cx.testing.contains(&dest) {
@@ -423,7 +424,7 @@ impl Ingress {
 
     /// Acts on the verdicts on the paths to `dest`. If their flows have no way out, both ends prefer other gateways. Those
     /// may reset the connections that work, so if the flows are a minority, only they leave.
-    fn leave_dark_paths(&mut self, node: &mut Node<'_>, dest: NodeId) {
+    fn leave_dark_paths(&mut self, node: &mut View<'_>, dest: NodeId) {
         let watch = &self.monitor.watches[&dest];
         let (dark_paths, loses_most) = (watch.dark_paths(), watch.loses_most());
         for dark in dark_paths {
@@ -458,7 +459,7 @@ impl Ingress {
         self.entries.get(&dest).map_or(Vec::new(), |entry| entry.route.faults.views())
     }
 
-    pub fn hear_report(&mut self, node: &mut Node<'_>, owner: NodeId, hop: Hop) {
+    pub fn hear_report(&mut self, node: &mut View<'_>, owner: NodeId, hop: Hop) {
         self.cx.probes.reports.learn(node.now, owner, hop);
         let since = node.now - NOTICE_TAKES;
         self.entries.values_mut().for_each(|entry| entry.route.hear_report(node, since, owner, &hop));
@@ -477,14 +478,14 @@ impl Ingress {
         }
     }
 
-    pub fn hear_lengthened(&mut self, node: &mut Node<'_>, tunnel: Tunnel, age: Span) {
+    pub fn hear_lengthened(&mut self, node: &mut View<'_>, tunnel: Tunnel, age: Span) {
         let since = node.now - (age + NOTICE_TAKES);
         self.entries.values().for_each(|entry| entry.route.hear_lengthened(node, tunnel, since));
         self.review_lifted(node);
     }
 
     /// Has the routes whose holds a shift has lifted look for shorter paths at once.
-    fn review_lifted(&mut self, node: &mut Node<'_>) {
+    fn review_lifted(&mut self, node: &mut View<'_>) {
         let now = node.now;
         let is_due = |it: &Entry| {
             it.route.has_detours() && it.negotiation.is_none() && now - it.reviewed >= SLOWEST_REFRESH / 2
@@ -499,7 +500,7 @@ impl Ingress {
         }
     }
 
-    pub fn hear_solicit(&mut self, node: &mut Node<'_>, owner: NodeId, dest: NodeId, hop: Hop) {
+    pub fn hear_solicit(&mut self, node: &mut View<'_>, owner: NodeId, dest: NodeId, hop: Hop) {
         self.cx.probes.reports.learn(node.now, owner, hop);
         let mut taken = false;
         if node.vector.law.detours && !node.flows(dest).is_empty() {
@@ -513,7 +514,7 @@ impl Ingress {
         }
     }
 
-    pub fn hear_release(&mut self, node: &mut Node<'_>, owner: NodeId, release: Release) {
+    pub fn hear_release(&mut self, node: &mut View<'_>, owner: NodeId, release: Release) {
         let Release { link, dest, rate, .. } = release;
         let negotiation = self.entries.get_mut(&dest).and_then(|entry| entry.negotiation.as_mut());
         if negotiation.is_some_and(|it| it.hear_release(node.now, Tunnel { owner, link }, release)) {
@@ -524,7 +525,7 @@ impl Ingress {
     }
 
     /// See [`Router::trace`](crate::Router::trace).
-    pub fn trace(&mut self, node: &mut Node<'_>, dest: NodeId, path: PathId) -> Option<Vec<Hop>> {
+    pub fn trace(&mut self, node: &mut View<'_>, dest: NodeId, path: PathId) -> Option<Vec<Hop>> {
         let known =
             self.traces.get(&(dest, path)).filter(|it| it.hops.is_none() || node.now - it.at < TRACE_KEEPS);
         if let Some(Trace { hops, .. }) = known {

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 
+use super::view::View;
 use crate::link::LAST_RESORT;
 use crate::map::{Step, Tunnel};
-use crate::node::Node;
-use crate::wire::{Hop, Message, Probe, Purpose};
+use crate::wire::{Hop, Probe, Purpose};
 use crate::{Flow, LinkId, NodeId, PathId, Span, Time};
 
 /// How long a report on a tunnel is believed. After that the tunnel is taken to have room again, until a
@@ -94,7 +94,7 @@ impl Probes {
     /// Sends a probe along `links`, and from their end along the vector. Returns its ticket.
     pub fn send(
         &mut self,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         to: (NodeId, Option<PathId>),
         links: Vec<LinkId>,
         purpose: Purpose,
@@ -108,7 +108,7 @@ impl Probes {
     pub fn send_as(
         &mut self,
         ticket: u16,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         (dest, path): (NodeId, Option<PathId>),
         mut links: Vec<LinkId>,
         purpose: Purpose,
@@ -136,7 +136,7 @@ impl Probes {
             back,
             hops,
         };
-        node.scratch.inbox.push_back((None, Message::Probe(probe.into())));
+        node.mailbox.add_probe(probe);
     }
 
     /// Stores the reports in a probe that has come home. Returns `None` if no such probe is awaited.

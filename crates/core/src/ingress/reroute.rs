@@ -12,9 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Ingress;
 use super::context::turn;
 use super::steps::URGENT;
+use super::view::View;
 use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{FRESH_MAP, RECENT_MAP, is_longer};
-use crate::node::Node;
 use crate::vector::{Urgency, is_large_gain, margin, spans_last_resort};
 use crate::{LinkId, NodeId, Span, Time};
 
@@ -61,7 +61,7 @@ impl Rerouter {
     }
 
     /// Looks at one route that has just seen a better next hop, or whose timer is due. Returns false if there is none.
-    pub fn tend_next(&mut self, node: &mut Node<'_>, ingress: &mut Ingress) -> bool {
+    pub fn tend_next(&mut self, node: &mut View<'_>, ingress: &mut Ingress) -> bool {
         let now = node.now;
         let due = || self.timers.first().filter(|(due, _)| *due <= now).map(|&(_, dest)| dest);
         let Some(dest) = node.vector.restless.pop().or_else(due) else { return false };
@@ -81,7 +81,7 @@ impl Rerouter {
 impl Prospect {
     /// Takes the next step towards the better next hop. Returns when to look again, or `None` if it has been
     /// taken or is no longer worth taking.
-    fn pursue(&mut self, node: &mut Node<'_>, ingress: &mut Ingress, dest: NodeId) -> Option<Time> {
+    fn pursue(&mut self, node: &mut View<'_>, ingress: &mut Ingress, dest: NodeId) -> Option<Time> {
         let (now, law) = (node.now, node.vector.law);
         let (best, gain) = node.vector.better(dest)?;
         let (settling, fleeing) = (node.vector.may_settle(now, dest), spans_last_resort(gain));

@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::faults::kinds_of;
-use crate::node::Node;
+use super::view::View;
 use crate::wire::{Body, MAX_HOPS, StrandedPart};
 use crate::{FlowId, FlowKind, NodeId, Span, Time};
 
@@ -48,13 +48,13 @@ pub(crate) struct Stranded(BTreeMap<(NodeId, Option<FlowKind>), Verdict>);
 
 impl Stranded {
     /// Takes a verdict on all the traffic to `dest`, or the news that it `is_over`, and tells that node.
-    pub(super) fn note_whole(&mut self, node: &mut Node<'_>, dest: NodeId, is_over: bool) {
+    pub(super) fn note_whole(&mut self, node: &mut View<'_>, dest: NodeId, is_over: bool) {
         self.hear(node.now, dest, is_over);
         node.notify(dest, Body::Stranded { is_over });
     }
 
     /// Takes a verdict on the smaller part of the traffic to `dest`, and tells that node, which may be awaiting answers.
-    pub(super) fn note_part(&mut self, node: &mut Node<'_>, dest: NodeId, kinds: &BTreeSet<FlowKind>) {
+    pub(super) fn note_part(&mut self, node: &mut View<'_>, dest: NodeId, kinds: &BTreeSet<FlowKind>) {
         // The evidence outlasts the traffic that a verdict on the whole has sent elsewhere.
         if self.may_be_dark(node.now, dest) {
             return;
@@ -78,7 +78,7 @@ impl Stranded {
     }
 
     /// Takes the verdict of `dest` on the way back as one on the flows that it answers.
-    pub fn hear_part(&mut self, node: &mut Node<'_>, dest: NodeId, part: StrandedPart) {
+    pub fn hear_part(&mut self, node: &View<'_>, dest: NodeId, part: StrandedPart) {
         let mut flows = node.living_flows(dest);
         flows
             .retain(|flow| flow.services.is_some_and(|own| part.conversations.contains(&own.conversation())));

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::negotiation::{Negotiation, Progress, vector_rates};
+use super::view::View;
 use super::{Entry, Ingress, is_worth_waiting};
-use crate::node::Node;
 use crate::{LinkId, NodeId, Span};
 
 /// A change of the next hop that is being prepared.
@@ -21,14 +21,14 @@ pub(super) struct Switch {
 
 impl Ingress {
     /// The passengers of a change of the next hop for `dest`. A route that has none is idle.
-    pub fn passengers(&self, node: &mut Node<'_>, dest: NodeId) -> BTreeSet<NodeId> {
+    pub fn passengers(&self, node: &View<'_>, dest: NodeId) -> BTreeSet<NodeId> {
         let carried = vector_rates(node, dest).into_keys();
         carried.chain(node.vector.sharing_route(dest).filter(|&it| self.has_detours(it))).collect()
     }
 
     /// Starts the negotiations that make `link` the next hop for `dest`, unless a passenger is busy or on hold. Returns
     /// whether it did.
-    pub fn reroute(&mut self, node: &mut Node<'_>, dest: NodeId, link: LinkId) -> bool {
+    pub fn reroute(&mut self, node: &mut View<'_>, dest: NodeId, link: LinkId) -> bool {
         let switch = Arc::new(Switch { link, passengers: self.passengers(node, dest) });
         for &dest in &switch.passengers {
             let is_busy = |it: &Entry| it.negotiation.is_some() || it.route.hold_left(node) > Span::ZERO;
@@ -46,7 +46,7 @@ impl Ingress {
     }
 
     /// Carries out or calls off the change that `dest` is a passenger of, if the time for that has come.
-    pub(super) fn decide_switch(&mut self, node: &mut Node<'_>, dest: NodeId) {
+    pub(super) fn decide_switch(&mut self, node: &mut View<'_>, dest: NodeId) {
         let Some(switch) = self.switches.get(&dest).cloned() else { return };
         let progress = |dest| self.entries.get(dest)?.negotiation.as_ref()?.progress();
         let have_all_reached = |least| switch.passengers.iter().all(|it| progress(it) >= Some(least));

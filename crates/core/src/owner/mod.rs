@@ -31,16 +31,18 @@ mod relay;
 mod repair;
 pub(crate) mod room;
 mod shedding;
+mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::account::Account;
 pub(crate) use self::ledger::GRANT_LASTS;
+pub(crate) use self::queues::RepairLoad;
 use self::queues::{Queue, queues, read_repair_loads, repair_rate};
 pub(crate) use self::relay::{granted, has_jumped};
 pub(crate) use self::room::FILL;
 use self::shedding::Shedding;
-use crate::node::Node;
+pub(crate) use self::view::View;
 use crate::wire::{Elasticity, Hop, Offer, Probe};
 use crate::{LinkId, Metric, NodeId, Rate, Time, Usage};
 
@@ -62,6 +64,8 @@ enum Newcomer {
 
 #[derive(Clone, Default)]
 pub(crate) struct Owner {
+    /// The links that have become longer, and since when, until the ingresses of their detours have been told.
+    pub lengthened: Vec<(LinkId, Time)>,
     accounts: BTreeMap<Queue, Account>,
     rounds: BTreeMap<Queue, Shedding>,
     watchers: BTreeMap<LinkId, Watchers>,
@@ -82,12 +86,12 @@ impl Owner {
 
     /// Picks the queue that limits the link: one that is full, or else the one with the least room. Also
     /// returns the link's report with that queue's figures.
-    fn tightest(&self, node: &Node<'_>, link: LinkId) -> (Option<Queue>, Hop) {
+    fn tightest(&self, node: &View<'_>, link: LinkId) -> (Option<Queue>, Hop) {
         self.tightest_for(node, link, Newcomer::Originals)
     }
 
     /// The same as traffic of this kind finds it. Only repair packets find other repair packets in their way.
-    fn tightest_for(&self, node: &Node<'_>, link: LinkId, kind: Newcomer) -> (Option<Queue>, Hop) {
+    fn tightest_for(&self, node: &View<'_>, link: LinkId, kind: Newcomer) -> (Option<Queue>, Hop) {
         let mut hop = Hop { window: node.window(link), ..Hop::dead(node.me(), link) };
         if let Some(port) = node.vector.table.port(link) {
             (hop.to, (hop.cost, hop.fits)) = (port.neighbour, node.vector.cost_if_fitting(link));
@@ -111,12 +115,12 @@ impl Owner {
     }
 
     /// The report on the link that a probe carries.
-    fn describe(&self, node: &Node<'_>, link: LinkId) -> Hop {
+    fn describe(&self, node: &View<'_>, link: LinkId) -> Hop {
         self.tightest(node, link).1
     }
 
     /// Updates each queue's load, and starts a round of shedding on those that are full.
-    pub fn tick(&mut self, node: &mut Node<'_>) {
+    pub fn tick(&mut self, node: &mut View<'_>) {
         let (now, mut busy) = (node.now, BTreeSet::new());
         read_repair_loads(node);
         for (queue, usage, unyielding) in Vec::from_iter(node.link_ids().flat_map(|link| queues(node, link)))
@@ -147,7 +151,7 @@ impl Owner {
 
     /// Asks the queue's senders for offers, if it needs them and the last round is long enough ago.
     /// `prompted` says that an offer has come unasked, which shortens the wait.
-    fn begin_round(&mut self, node: &mut Node<'_>, queue: Queue, prompted: bool) {
+    fn begin_round(&mut self, node: &mut View<'_>, queue: Queue, prompted: bool) {
         let Some(account) = self.accounts.get(&queue).filter(|_| node.vector.law.detours) else { return };
         let (state, excess) = (account.describe_staying(Hop::dead(node.me(), LinkId(0))), account.excess());
         let shedding = self.rounds.entry(queue).or_default();
@@ -163,7 +167,7 @@ impl Owner {
         self.rounds.entry(queue).or_default().solicit(node, &state, excess, senders);
     }
 
-    pub fn hold_auctions(&mut self, node: &mut Node<'_>) {
+    pub fn hold_auctions(&mut self, node: &mut View<'_>) {
         for (queue, round) in &mut self.rounds {
             if let Some(account) = self.accounts.get_mut(queue).filter(|_| round.deadline() <= node.now) {
                 let state = account.describe_staying(Hop::dead(node.me(), LinkId(0)));
@@ -172,7 +176,7 @@ impl Owner {
         }
     }
 
-    pub fn hear_offer(&mut self, node: &mut Node<'_>, ingress: NodeId, mut offer: Offer) {
+    pub fn hear_offer(&mut self, node: &mut View<'_>, ingress: NodeId, mut offer: Offer) {
         // A route that is about to start its hold for another tunnel's sake also makes this tunnel an offer,
         // unasked. It could not move for a minute afterwards, so a round begins now.
         if let Some(queue) = self.tightest(node, offer.link).0.filter(|_| !offer.lots.is_empty()) {
@@ -194,7 +198,7 @@ impl Owner {
 
     pub fn complete_release(
         &mut self,
-        node: &Node<'_>,
+        node: &View<'_>,
         link: LinkId,
         (ingress, dest): (NodeId, NodeId),
         rate: Rate,

@@ -9,12 +9,12 @@
 use super::Owner;
 use super::queues::{Queue, queues};
 use super::room::{FULL, OVERFLOWING};
-use crate::node::Node;
+use super::view::View;
 use crate::wire::{Hop, Probe, Purpose, Yield};
 use crate::{ByPriority, HIGH_SHARE, LinkId, Rate, Sender};
 
 /// The senders of each link that passes the queue, without their repair packets.
-pub(super) fn senders(node: &mut Node<'_>, queue: Queue) -> Vec<(LinkId, Vec<Sender>)> {
+pub(super) fn senders(node: &View<'_>, queue: Queue) -> Vec<(LinkId, Vec<Sender>)> {
     let links =
         Vec::from_iter(node.link_ids().filter(|&link| queues(node, link).iter().any(|it| it.0 == queue)));
     let originals = |link| (link, node.senders(link).iter().copied().filter(|it| !it.repair).collect());
@@ -35,7 +35,7 @@ pub(super) fn shelters_high(queue: Queue, hop: &Hop, loads: &ByPriority<Rate>) -
 
 impl Owner {
     /// The report on the link for a probe, with what makes way there for new flows.
-    pub(super) fn describe_to(&self, node: &Node<'_>, link: LinkId, probe: &Probe) -> Hop {
+    pub(super) fn describe_to(&self, node: &View<'_>, link: LinkId, probe: &Probe) -> Hop {
         let (queue, hop) = self.tightest(node, link);
         // A tunnel that is under half full has room for all.
         let is_wanted = !matches!(probe.purpose, Purpose::Reserve(_)) && hop.firm > hop.capacity / 2.0;

@@ -2,9 +2,9 @@
 
 use smallvec::SmallVec;
 
+use super::view::View;
 use crate::link::uplink_usage;
-use crate::node::{Node, RepairLoad};
-use crate::{LinkId, Rate, Span, Unyielding, UplinkId, Usage};
+use crate::{LinkId, Rate, Span, Time, Unyielding, UplinkId, Usage};
 
 /// The least time between two readings of a link's count.
 const PERIOD: Span = Span::millis(45);
@@ -12,6 +12,15 @@ const PERIOD: Span = Span::millis(45);
 const SMOOTHING: Span = Span::millis(300);
 /// A link is taken to be offered repair packets for this long after it has sent one. A full link drops them all.
 const OFFERED_FOR: Span = Span::secs(3);
+
+/// The repair packets that a link has lately sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RepairLoad {
+    pub rate: Rate,
+    pub bytes: u64,
+    pub read: Time,
+    pub offered_until: Time,
+}
 
 /// A place where this node's traffic can pile up: one link, or an uplink that several links share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,7 +31,7 @@ pub(super) enum Queue {
 
 /// The queues that the link's traffic passes: its uplink, if it shares one, and its own. A link that is down has none.
 /// Their loads leave out repair packets.
-pub(super) fn queues(node: &Node<'_>, link: LinkId) -> SmallVec<[(Queue, Usage, Unyielding); 2]> {
+pub(super) fn queues(node: &View<'_>, link: LinkId) -> SmallVec<[(Queue, Usage, Unyielding); 2]> {
     let Some(usage) = node.usage(link) else { return SmallVec::new() };
     let uplink =
         usage.uplink.and_then(|id| Some((Queue::Uplink(id), uplink_usage(node.links, node.now, id)?)));
@@ -35,7 +44,7 @@ pub(super) fn queues(node: &Node<'_>, link: LinkId) -> SmallVec<[(Queue, Usage, 
 }
 
 /// The part of a queue's `bulk` that makes no way for firm load, and so counts as firm itself.
-pub(super) fn unyielding(node: &Node<'_>, queue: Queue, bulk: Rate) -> Unyielding {
+pub(super) fn unyielding(node: &View<'_>, queue: Queue, bulk: Rate) -> Unyielding {
     if bulk == 0.0 {
         return Unyielding::default();
     }
@@ -55,8 +64,8 @@ pub(super) fn unyielding(node: &Node<'_>, queue: Queue, bulk: Rate) -> Unyieldin
 }
 
 /// The rate of the repair packets that pass the queue.
-pub(super) fn repair_rate(node: &Node<'_>, queue: Queue) -> Rate {
-    let loads = &node.scratch.repair;
+pub(super) fn repair_rate(node: &View<'_>, queue: Queue) -> Rate {
+    let loads = &node.repair;
     match queue {
         Queue::Link(link) => loads.get(&link).map_or(0.0, |load| load.rate),
         Queue::Uplink(id) => {
@@ -66,19 +75,16 @@ pub(super) fn repair_rate(node: &Node<'_>, queue: Queue) -> Rate {
     }
 }
 
-pub(super) fn read_repair_loads(node: &mut Node<'_>) {
+pub(super) fn read_repair_loads(node: &mut View<'_>) {
     let now = node.now;
     for link in node.link_ids() {
         let bytes = node.links[link.index()].as_ref().map_or(0, |_| node.meter.repair_sent(link));
         if bytes == 0 {
-            node.scratch.repair.remove(&link);
+            node.repair.remove(&link);
             continue;
         }
-        let load = node.scratch.repair.entry(link).or_insert(RepairLoad {
-            bytes,
-            read: now,
-            ..RepairLoad::default()
-        });
+        let load =
+            node.repair.entry(link).or_insert(RepairLoad { bytes, read: now, ..RepairLoad::default() });
         if now - load.read >= PERIOD {
             let seconds = (now - load.read).as_secs();
             let latest = bytes.saturating_sub(load.bytes) as Rate / seconds;

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::account::Account;
 use super::queues::{queues, repair_rate};
 use super::room::{BRIM, FILL, REPAIR_FILL};
+use super::view::View;
 use super::{Newcomer, Owner, Watchers};
 use crate::link::NEARLY_FAILED;
-use crate::node::Node;
 use crate::vector::Lane;
 use crate::wire::{Age, Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
 use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
@@ -34,7 +34,7 @@ pub(crate) fn has_jumped(old: Metric, new: Metric) -> bool {
 
 impl Owner {
     /// Handles a probe on its way out, which has arrived at this node or starts here.
-    pub fn pass(&mut self, node: &mut Node<'_>, mut probe: Probe) {
+    pub fn pass(&mut self, node: &mut View<'_>, mut probe: Probe) {
         let relaying = !probe.hops.is_empty();
         let by_vector = probe.ahead.is_empty();
         let link = probe.ahead.pop().or_else(|| node.vector.table.next_hop(probe.dest));
@@ -100,7 +100,7 @@ impl Owner {
 
     /// Handles a probe on its way home. This node's grant shrinks to what the whole path has granted, which is
     /// nothing if the path ended short of the destination.
-    pub fn pass_back(&mut self, node: &mut Node<'_>, mut probe: Probe) {
+    pub fn pass_back(&mut self, node: &mut View<'_>, mut probe: Probe) {
         let (key, at, granted) = ((probe.ingress, probe.ticket), probe.back.len(), probe.granted());
         if let (Purpose::Reserve(_), Some(hop)) = (probe.purpose, probe.hops.get_mut(at)) {
             for (queue, ..) in queues(node, hop.link) {
@@ -115,7 +115,7 @@ impl Owner {
     }
 
     /// Asks for the link's capacity to be measured, unless it is known to have room for `rate` more.
-    fn measure(&self, node: &mut Node<'_>, link: LinkId, rate: Rate, kind: Newcomer) {
+    fn measure(&self, node: &mut View<'_>, link: LinkId, rate: Rate, kind: Newcomer) {
         let (_, hop) = self.tightest_for(node, link, kind);
         let fill = if kind == Newcomer::Originals { FILL } else { REPAIR_FILL };
         if let Some(link) = node.links.get_mut(link.index()).and_then(Option::as_mut)
@@ -127,7 +127,7 @@ impl Owner {
 
     /// Lowers the probe's claim to the link's room, and reserves that much. If a measurement may soon show
     /// more room, the claim waits for it, until `latest` at most.
-    fn claim(&mut self, node: &mut Node<'_>, latest: Time, link: LinkId, mut probe: Probe) {
+    fn claim(&mut self, node: &mut View<'_>, latest: Time, link: LinkId, mut probe: Probe) {
         let Purpose::Reserve(claim) = &mut probe.purpose else { return };
         // A claim that is renewed takes the place of the earlier one.
         for (queue, ..) in queues(node, link) {
@@ -212,14 +212,14 @@ impl Owner {
         self.waiting.push((latest, link, probe));
     }
 
-    pub(super) fn resume_claims(&mut self, node: &mut Node<'_>) {
+    pub(super) fn resume_claims(&mut self, node: &mut View<'_>) {
         self.waiting_bytes = 0;
         for (latest, link, probe) in std::mem::take(&mut self.waiting) {
             self.claim(node, latest, link, probe);
         }
     }
 
-    fn watch(&mut self, node: &mut Node<'_>, hop: &Hop, probe: &Probe) {
+    fn watch(&mut self, node: &mut View<'_>, hop: &Hop, probe: &Probe) {
         if hop.cost.is_finite() {
             let new = || Watchers { cost: node.vector.cost(hop.link), until: BTreeMap::new() };
             let watchers = &mut self.watchers.entry(hop.link).or_insert_with(new).until;
@@ -233,7 +233,7 @@ impl Owner {
 
     /// Finds the links that have gone down, become far worse or become longer for good, and tells the ingresses whose
     /// detours cross them.
-    pub fn report_failures(&mut self, node: &mut Node<'_>) {
+    pub fn report_failures(&mut self, node: &mut View<'_>) {
         let has_failed = |(&link, watchers): (&LinkId, &mut Watchers)| {
             let cost = node.vector.cost(link);
             let has_failed = has_jumped(watchers.cost, cost);
@@ -250,7 +250,7 @@ impl Owner {
                 self.watchers.remove(&link);
             }
         }
-        for (link, since) in std::mem::take(&mut node.scratch.lengthened) {
+        for (link, since) in std::mem::take(&mut self.lengthened) {
             let watchers = self.watchers.get(&link).into_iter().flat_map(|it| it.until.keys());
             for ingress in watchers.map(|it| it.0).collect::<BTreeSet<_>>() {
                 node.notify(ingress, Body::Lengthened { link, age: node.now - since });
@@ -267,19 +267,19 @@ impl Owner {
 }
 
 /// Whether traffic from `ingress` to `dest` leaves by this node's next hop.
-fn follows_vector(node: &mut Node<'_>, ingress: NodeId, dest: NodeId) -> bool {
+fn follows_vector(node: &View<'_>, ingress: NodeId, dest: NodeId) -> bool {
     let next_hop = node.vector.table.next_hop(dest);
     next_hop.is_some_and(|link| carries(node, link, ingress, dest))
 }
 
 /// Whether traffic from `ingress` to `dest` takes the link, other than copies.
-fn carries(node: &mut Node<'_>, link: LinkId, ingress: NodeId, dest: NodeId) -> bool {
+fn carries(node: &View<'_>, link: LinkId, ingress: NodeId, dest: NodeId) -> bool {
     node.senders(link).iter().any(|it| (it.ingress, it.dest) == (ingress, dest) && !it.repair)
 }
 
 /// To a probe that looks for room, a capacity that is only hearsay is given as a lower bound. Traffic that is being lost
 /// then still tries the link.
-fn as_told(node: &Node<'_>, purpose: Purpose, hop: Hop) -> Hop {
+fn as_told(node: &View<'_>, purpose: Purpose, hop: Hop) -> Hop {
     let link = node.links.get(hop.link.index()).and_then(Option::as_ref);
     let may_be_more = matches!(purpose, Purpose::Query(_) | Purpose::Reserve(_))
         && !hop.full
@@ -309,7 +309,7 @@ pub(crate) fn granted(hop: &Hop, claim: &Claim) -> Rate {
 
 /// Adds this node's report to the probe and sends it on. The destination has nothing to add, so the probe
 /// turns back at the node before it.
-fn send_on(node: &mut Node<'_>, mut probe: Probe, hop: Hop) {
+fn send_on(node: &mut View<'_>, mut probe: Probe, hop: Hop) {
     let hop = as_told(node, probe.purpose, hop);
     if hop.to == probe.dest || !hop.cost.is_finite() || probe.hops.len() + 1 >= MAX_HOPS {
         probe.hops.push(hop);

@@ -7,7 +7,7 @@
 use super::Owner;
 use super::queues::{Queue, queues};
 use super::room::{FILL, FULL, REPAIR_FILL};
-use crate::node::Node;
+use super::view::View;
 use crate::wire::Body;
 use crate::{LinkId, Span};
 
@@ -19,8 +19,8 @@ const POLICER_TESTED_FOR: Span = Span::secs(6);
 
 impl Owner {
     /// Evicts the heaviest senders of repair packets from a queue that is full with them, until it has room for other flows.
-    pub(super) fn evict(&mut self, node: &mut Node<'_>, queue: Queue) {
-        let Some(account) = self.accounts.get_mut(&queue).filter(|_| !node.scratch.repair.is_empty()) else {
+    pub(super) fn evict(&mut self, node: &mut View<'_>, queue: Queue) {
+        let Some(account) = self.accounts.get_mut(&queue).filter(|_| !node.repair.is_empty()) else {
             return;
         };
         if account.has_new_policer() {
@@ -30,7 +30,7 @@ impl Owner {
             return;
         }
         account.next_eviction = node.now + EVICT_EVERY;
-        let offered = node.scratch.repair.iter().filter(|(_, load)| node.now < load.offered_until);
+        let offered = node.repair.iter().filter(|(_, load)| node.now < load.offered_until);
         let passes = |link: &LinkId| queues(node, *link).iter().any(|&(passed, ..)| passed == queue);
         let mut senders = Vec::new();
         for link in offered.map(|(&link, _)| link).filter(passes).collect::<Vec<_>>() {

@@ -10,8 +10,8 @@ use super::account::Account;
 use super::auction::{self, Precedence};
 use super::priorities;
 use super::queues::Queue;
+use super::view::View;
 use crate::link::BULK_SHARE;
-use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Release};
 use crate::{ByPriority, HIGH_SHARE, NodeId, Priority, Rate, Sender, Span, Time};
 
@@ -146,7 +146,7 @@ impl Shedding {
 
     /// Begins a round by asking the heaviest senders for offers, the lowest priority first. `hop` describes the
     /// queue, and each sender comes with a report on the link that it uses.
-    pub fn solicit(&mut self, node: &mut Node<'_>, hop: &Hop, excess: Rate, mut senders: Vec<(Sender, Hop)>) {
+    pub fn solicit(&mut self, node: &mut View<'_>, hop: &Hop, excess: Rate, mut senders: Vec<(Sender, Hop)>) {
         let now = node.now;
         let has_crowd = senders.len() > FIRST_ASKED;
         let longer = if has_crowd { self.backoff * SAT_OUT } else { Span::ZERO };
@@ -206,7 +206,7 @@ impl Shedding {
 
     /// Refuses all open offers, because the queue has emptied or gone. Their senders would otherwise wait for
     /// an answer, and heed no other tunnel meanwhile.
-    pub fn cancel(self, node: &mut Node<'_>) {
+    pub fn cancel(self, node: &mut View<'_>) {
         for ((ingress, _), offer) in self.round.into_iter().flat_map(|round| round.offers) {
             refuse(node, ingress, &offer);
         }
@@ -214,7 +214,7 @@ impl Shedding {
 
     /// Releases load from the offers so far, if the round is over or the queue overflows. `hop` describes the
     /// queue as it will be once the flows already released have left.
-    pub fn hold_auction(&mut self, node: &mut Node<'_>, (queue, account): (Queue, &mut Account), hop: &Hop) {
+    pub fn hold_auction(&mut self, node: &mut View<'_>, (queue, account): (Queue, &mut Account), hop: &Hop) {
         let (now, Some(round)) = (node.now, &mut self.round) else { return };
         // Traffic is lost until the released flows have really left.
         let losing = hop.is_overflowing() || account.describe(*hop).is_overflowing();
@@ -286,7 +286,7 @@ impl Shedding {
 }
 
 /// Tells the ingress that none of the flows in its offer are to leave.
-pub(super) fn refuse(node: &mut Node<'_>, ingress: NodeId, offer: &Offer) {
+pub(super) fn refuse(node: &mut View<'_>, ingress: NodeId, offer: &Offer) {
     if !offer.lots.is_empty() {
         node.notify(
             ingress,

@@ -11,8 +11,8 @@ impl Router {
     /// The links of a path round the relays of the shortest one, by the map. An even `turn` avoids as many of them as it can,
     /// and each odd one avoids the next of them alone. Gives nothing if the map has no other path.
     pub fn bypass(&mut self, now: Time, dest: NodeId, turn: usize) -> Option<Vec<LinkId>> {
-        let (traffic, node) = self.traffic(now, &NoTraffic);
-        let graph = traffic.ingress.cx.graph(&node, RECENT_MAP);
+        let (traffic, mut parts) = self.traffic(now, &NoTraffic);
+        let graph = traffic.ingress.cx.graph(&parts.ingress(), RECENT_MAP);
         let usual = graph.shortest(dest, Metric::INFINITE, |step| Some(step.cost))?;
         let relays = Vec::from_iter(usual.split_last()?.1.iter().map(|step| step.to));
         let one = (turn / 2).checked_rem(relays.len())?;

@@ -46,7 +46,7 @@ impl Router {
             versions: self.census.versions,
             tunnels: self
                 .census
-                .tunnels(now, &self.links, |link| self.scratch.repair.get(&link).map_or(0.0, |it| it.rate)),
+                .tunnels(now, &self.links, |link| self.shared.repair.get(&link).map_or(0.0, |it| it.rate)),
             flows: if flows { flow_groups(&meter.flows()) } else { Vec::new() },
         }
     }

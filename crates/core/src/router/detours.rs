@@ -1,10 +1,9 @@
 //! Runs admission, the ingress and the vector's optional changes, and carries probes and notices between them.
 
 use super::Router;
-use super::traffic::Traffic;
+use super::traffic::{Parts, Traffic};
 use crate::link::NEARLY_FAILED;
 use crate::map::{DARK, RECENT_MAP};
-use crate::node::Node;
 use crate::wire::Hop;
 use crate::{
     FAILED, FlowId, FlowKind, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, ProtectionView, Span, Time,
@@ -14,12 +13,12 @@ use crate::{
 const RUNS_LATE: Span = Span::millis(300);
 
 impl Router {
-    pub(super) fn traffic<'a>(&'a mut self, now: Time, meter: &'a dyn Meter) -> (&'a mut Traffic, Node<'a>) {
+    pub(super) fn traffic<'a>(&'a mut self, now: Time, meter: &'a dyn Meter) -> (&'a mut Traffic, Parts<'a>) {
         let host = self.host_delay.host(now);
         let runs_late = host.overrun || host.paused || host.lateness > RUNS_LATE;
         let clock = self.clock.steadiness(now);
-        let Self { traffic, vector, links, scratch, allowances, .. } = self;
-        (traffic, Node { now, vector, links, scratch, meter, allowances, runs_late, clock })
+        let Self { traffic, vector, links, shared, allowances, .. } = self;
+        (traffic, Parts { now, vector, links, shared, meter, allowances, runs_late, clock })
     }
 
     /// Returns a function that gives half the round trip to any node, penalties included. Use it to compare
@@ -28,9 +27,9 @@ impl Router {
     /// A node whose every way there or back is dark has the penalty of a dark path, unless its route has that already.
     pub fn nearness(&mut self, now: Time) -> impl Fn(NodeId) -> Metric {
         let skewed = self.links.iter().flatten().any(|link| link.skew().is_some());
-        let (traffic, node) = self.traffic(now, &NoTraffic);
-        let mute = traffic.ingress.cx.map.mute_nodes(node.me());
-        let graph = skewed.then(|| traffic.ingress.cx.graph(&node, RECENT_MAP));
+        let (traffic, mut parts) = self.traffic(now, &NoTraffic);
+        let mute = traffic.ingress.cx.map.mute_nodes(parts.vector.me());
+        let graph = skewed.then(|| traffic.ingress.cx.graph(&parts.ingress(), RECENT_MAP));
         let ways = graph.map(|graph| (graph.distances_back(), graph));
         move |dest| {
             // The map may lack a member of a group. One of its gateways is so near that it will do.
@@ -89,7 +88,7 @@ impl Router {
     /// It returns `None` while the probe is out. An answer is
     /// kept only briefly, so call this again after every `advance`, and before `poll_transmit`.
     pub fn trace(&mut self, now: Time, dest: NodeId, path: PathId) -> Option<Vec<Hop>> {
-        let (traffic, mut node) = self.traffic(now, &NoTraffic);
-        traffic.ingress.trace(&mut node, dest, path)
+        let (traffic, mut parts) = self.traffic(now, &NoTraffic);
+        traffic.ingress.trace(&mut parts.ingress(), dest, path)
     }
 }

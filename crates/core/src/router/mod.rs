@@ -23,12 +23,11 @@ use rand_chacha::ChaCha8Rng;
 
 use self::gate::Gate;
 use self::rotation::Rotation;
-use self::traffic::Traffic;
+use self::traffic::{Shared, Traffic};
 use crate::census::CensusAgent;
 use crate::link::{
     Allowances, Asked, Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, Messages, TICK, Uplinks, Written,
 };
-use crate::node::Scratch;
 use crate::vector::Vector;
 use crate::{
     DownReason, Edition, Event, Law, LinkId, MAX_NAME, MAX_PREFIXES, Meter, NodeId, Rate, Record, Span, Time,
@@ -52,7 +51,7 @@ pub struct Router {
     allowances: Allowances,
     vector: Vector,
     traffic: Traffic,
-    scratch: Scratch,
+    shared: Shared,
     census: CensusAgent,
     rng: ChaCha8Rng,
     next_tick: Time,
@@ -114,7 +113,7 @@ impl Router {
             allowances: Allowances::default(),
             vector: Vector::new(id, law),
             traffic: Traffic::default(),
-            scratch: Scratch::default(),
+            shared: Shared::default(),
             census: CensusAgent::default(),
             rng,
             next_tick: first_hello,
@@ -444,7 +443,7 @@ impl Router {
 
     /// When `advance` is next needed. It may lie in the past.
     pub fn deadline(&self) -> Time {
-        if self.vector.has_choices_due() || !self.scratch.inbox.is_empty() {
+        if self.vector.has_choices_due() || !self.shared.mailbox.0.is_empty() {
             Time(0)
         } else {
             self.next_tick.min(self.send_due).min(self.traffic.deadline()).min(self.census.deadline())

@@ -169,7 +169,7 @@ impl Router {
     }
 
     fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
-        let Self { vector, links, traffic, scratch, .. } = self;
+        let Self { vector, links, traffic, shared, .. } = self;
         match message {
             Message::Update(update) | Message::Scoped(Scope::Member(_), update) => {
                 if update.after_failure && update.settle > Span::ZERO && update.metric.is_finite() {
@@ -204,7 +204,7 @@ impl Router {
                 traffic.ingress.cx.map.hear_subscription(now, vector, id, node, digest)
             }
             Message::Map(part) => traffic.ingress.cx.map.hear_part(vector, id, part),
-            Message::Probe(_) | Message::Notice(_) => scratch.inbox.push_back((Some(id), message)),
+            Message::Probe(_) | Message::Notice(_) => shared.mailbox.0.push_back((Some(id), message)),
             Message::Census(message) => self.census.hear(now, vector, *message),
             Message::EndOfTable | Message::TrainReport(_) => {
                 let Some(link) = &mut links[id.index()] else { return };

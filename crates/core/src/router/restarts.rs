@@ -47,14 +47,14 @@ impl Router {
 
     /// The paths that this node's own flows take to each destination that has detours. Call it before the links close.
     pub fn save_detours(&mut self, now: Time, meter: &impl Meter) -> Vec<(NodeId, Vec<SavedPath>)> {
-        let (traffic, mut node) = self.traffic(now, meter);
-        traffic.ingress.save(&mut node)
+        let (traffic, mut parts) = self.traffic(now, meter);
+        traffic.ingress.save(&parts.ingress())
     }
 
     /// Has the flows to `dest` take the paths that they had in the last run. Call it once `dest` has a route. A path is
     /// left out unless its link is [open](crate::Table::open_port).
     pub fn resume_detours(&mut self, now: Time, meter: &impl Meter, dest: NodeId, paths: &[SavedPath]) {
-        let (traffic, mut node) = self.traffic(now, meter);
-        traffic.ingress.resume(&mut node, dest, paths);
+        let (traffic, mut parts) = self.traffic(now, meter);
+        traffic.ingress.resume(&mut parts.ingress(), dest, paths);
     }
 }

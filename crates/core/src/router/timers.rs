@@ -37,11 +37,11 @@ impl Router {
         self.traffic.ingress.cx.map.press(now, &mut self.vector);
         let stirred = self.vector.has_choices_due()
             || !self.vector.restless.is_empty()
-            || !self.scratch.inbox.is_empty();
+            || !self.shared.mailbox.0.is_empty();
         if ticking || stirred || now >= self.traffic.deadline() {
             self.vector.choose(now);
-            let (traffic, mut node) = self.traffic(now, meter);
-            traffic.advance(&mut node);
+            let (traffic, mut parts) = self.traffic(now, meter);
+            traffic.advance(&mut parts);
             self.stir_messages();
         }
         if std::mem::take(&mut self.vector.alarmed) {
@@ -172,8 +172,8 @@ impl Router {
                 .min();
             self.vector.sweep(now, oldest.unwrap_or(now).min(now));
         }
-        let (traffic, mut node) = self.traffic(now, meter);
-        traffic.tick(&mut node, hello);
+        let (traffic, mut parts) = self.traffic(now, meter);
+        traffic.tick(&mut parts, hello);
         watchful |= traffic.owner.is_watchful();
         self.tick_leaving(now, meter);
         self.next_tick = self.next_hello.min(now + if watchful { TICK } else { (HELLO_INTERVAL + TICK) / 2 });
@@ -232,7 +232,7 @@ impl Router {
         }
         if let Some(shift) = review.shift {
             self.vector.note_shift(now, id, shift);
-            self.scratch.lengthened.extend((!shift.is_shorter).then_some((id, shift.since)));
+            self.traffic.owner.lengthened.extend((!shift.is_shorter).then_some((id, shift.since)));
         }
         if let Some(condition) = review.new_condition {
             self.vector.counters.link_suspensions += u64::from(condition == Condition::Suspended);

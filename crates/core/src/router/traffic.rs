@@ -1,16 +1,62 @@
 //! Joins admission, the ingress and the vector's optional changes, and hands each its probes and notices.
 
+use std::collections::BTreeMap;
+
 use crate::ingress::reroute::Rerouter;
-use crate::ingress::{Ingress, answer_copy_poll, answer_poll};
+use crate::ingress::{self, Ingress, answer_copy_poll, answer_poll};
+use crate::link::{Allowances, Link};
+use crate::mailbox::Mailbox;
 use crate::map::Tunnel;
-use crate::node::Node;
-use crate::owner::Owner;
-use crate::vector::Lane;
-use crate::wire::{Body, Elasticity, MAX_HOPS, Message, Notice, Poll, Probe, Purpose, Receipt};
-use crate::{LinkId, Time};
+use crate::owner::{self, Owner, RepairLoad};
+use crate::readings::Readings;
+use crate::vector::{Lane, Vector};
+use crate::wire::{Body, Elasticity, Era, MAX_HOPS, Message, Notice, Poll, Probe, Purpose, Receipt};
+use crate::{LinkId, Meter, Span, Time};
 
 /// On its first so many hops, a routine poll or receipt waits to travel with a hello.
 pub(super) const LEISURELY_HOPS: u8 = 6;
+
+/// What the owner, the ingress and the router all use.
+#[derive(Clone, Default)]
+pub(super) struct Shared {
+    pub mailbox: Mailbox,
+    readings: Readings,
+    /// For each link that has ever sent repair packets, their load.
+    pub repair: BTreeMap<LinkId, RepairLoad>,
+}
+
+/// The rest of a router, from which the owner and the ingress are each lent their view for one call.
+pub(super) struct Parts<'a> {
+    pub now: Time,
+    pub vector: &'a mut Vector,
+    pub links: &'a mut [Option<Link>],
+    pub shared: &'a mut Shared,
+    pub meter: &'a dyn Meter,
+    pub allowances: &'a mut Allowances,
+    pub runs_late: bool,
+    pub clock: Option<(Era, Span)>,
+}
+
+impl Parts<'_> {
+    pub fn ingress(&mut self) -> ingress::View<'_> {
+        let Self { now, meter, runs_late, clock, .. } = *self;
+        let Self { vector, allowances, shared: Shared { mailbox, readings, .. }, .. } = self;
+        ingress::View { now, vector, meter, readings, mailbox, allowances, runs_late, clock }
+    }
+
+    fn owner(&mut self) -> owner::View<'_> {
+        let Shared { mailbox, readings, repair } = self.shared;
+        owner::View {
+            now: self.now,
+            vector: self.vector,
+            links: self.links,
+            meter: self.meter,
+            readings,
+            mailbox,
+            repair,
+        }
+    }
+}
 
 /// The parts of a router that decide by the traffic's load.
 #[derive(Clone, Default)]
@@ -25,45 +71,50 @@ impl Traffic {
         self.owner.deadline().min(self.ingress.deadline()).min(self.rerouter.deadline())
     }
 
-    pub fn tick(&mut self, node: &mut Node<'_>, hello: bool) {
-        self.owner.tick(node);
+    pub fn tick(&mut self, parts: &mut Parts<'_>, hello: bool) {
+        self.owner.tick(&mut parts.owner());
         if hello {
-            self.owner.forget_watchers(node.now);
+            self.owner.forget_watchers(parts.now);
             let map = &mut self.ingress.cx.map;
-            if map.is_reading_due(node.now, node.vector) {
-                let dests = node.destinations();
-                map.want_destinations(node.now, node.vector, dests);
+            if map.is_reading_due(parts.now, parts.vector) {
+                let dests = parts.ingress().destinations();
+                map.want_destinations(parts.now, parts.vector, dests);
             }
-            map.note_traits(node.link_ids().filter_map(|link| Some((link, node.traits(link)?))));
-            self.ingress.cx.map.tend(node.now, node.vector);
-            self.ingress.tick(node);
-            node.vector.tell_shifts(node.now);
-            node.vector.flush(node.now);
+            let links = parts.owner();
+            map.note_traits(links.link_ids().filter_map(|link| Some((link, links.traits(link)?))));
+            self.ingress.cx.map.tend(parts.now, parts.vector);
+            self.ingress.tick(&mut parts.ingress());
+            parts.vector.tell_shifts(parts.now);
+            parts.vector.flush(parts.now);
         }
     }
 
     /// Handles all the probes and notices that wait, and runs the auctions and timers that are due.
-    pub fn advance(&mut self, node: &mut Node<'_>) {
-        self.owner.report_failures(node);
+    pub fn advance(&mut self, parts: &mut Parts<'_>) {
+        self.owner.report_failures(&mut parts.owner());
         loop {
-            if let Some((from, message)) = node.scratch.inbox.pop_front() {
+            if let Some((from, message)) = parts.shared.mailbox.0.pop_front() {
                 match message {
-                    Message::Probe(probe) => self.hear_probe(node, from, *probe),
-                    Message::Notice(notice) => self.hear_notice(node, from, *notice),
+                    Message::Probe(probe) => self.hear_probe(parts, from, *probe),
+                    Message::Notice(notice) => self.hear_notice(parts, from, *notice),
                     _ => {}
                 }
-            } else if self.owner.deadline() <= node.now {
-                self.owner.hold_auctions(node);
-            } else if !self.rerouter.tend_next(node, &mut self.ingress) && !self.ingress.tend_next(node) {
+            } else if self.owner.deadline() <= parts.now {
+                self.owner.hold_auctions(&mut parts.owner());
+            } else if !self.rerouter.tend_next(&mut parts.ingress(), &mut self.ingress)
+                && !self.ingress.tend_next(&mut parts.ingress())
+            {
                 return;
             }
         }
     }
 
-    fn hear_probe(&mut self, node: &mut Node<'_>, from: Option<LinkId>, mut probe: Probe) {
+    fn hear_probe(&mut self, parts: &mut Parts<'_>, from: Option<LinkId>, mut probe: Probe) {
         match (from, probe.homeward) {
-            (None, true) if probe.ingress == node.me() => self.ingress.hear_probe(node, &probe),
-            (Some(_), true) => self.owner.pass_back(node, probe),
+            (None, true) if probe.ingress == parts.vector.me() => {
+                self.ingress.hear_probe(&mut parts.ingress(), &probe)
+            }
+            (Some(_), true) => self.owner.pass_back(&mut parts.owner(), probe),
             (_, false)
                 if probe.back.len() + usize::from(from.is_some()) == probe.hops.len()
                     && probe.hops.len() < MAX_HOPS =>
@@ -73,24 +124,24 @@ impl Traffic {
                     self.ingress.cx.map.need_traits();
                 }
                 probe.back.extend(from);
-                self.owner.pass(node, probe);
+                self.owner.pass(&mut parts.owner(), probe);
             }
-            _ => node.vector.counters.nonsense += 1,
+            _ => parts.vector.counters.nonsense += 1,
         }
     }
 
-    fn hear_notice(&mut self, node: &mut Node<'_>, arrived_by: Option<LinkId>, mut notice: Notice) {
+    fn hear_notice(&mut self, parts: &mut Parts<'_>, arrived_by: Option<LinkId>, mut notice: Notice) {
         let Notice { from, to, hops_left, .. } = notice;
-        if to != node.me() {
-            let may_send = hops_left > 0 && (node.vector.table.transit || arrived_by.is_none());
+        if to != parts.vector.me() {
+            let may_send = hops_left > 0 && (parts.vector.table.transit || arrived_by.is_none());
             let link = match &mut notice.body {
                 Body::Report { back, .. } | Body::TurnedBack { back, .. } => back.pop(),
-                _ => node.vector.table.next_hop(to),
+                _ => parts.vector.table.next_hop(to),
             };
             if let Some(link) = link.filter(|_| may_send) {
                 let hops_left = hops_left.min(MAX_HOPS as u8) - 1;
                 if let Body::Poll(poll) = &mut notice.body {
-                    let skew = node.links[link.index()].as_ref().and_then(|it| it.measured_skew(node.now));
+                    let skew = parts.links[link.index()].as_ref().and_then(|it| it.measured_skew(parts.now));
                     poll.skew = poll.skew.zip(skew).map(|(sum, more)| sum.plus(more));
                 }
                 let is_routine = matches!(
@@ -102,36 +153,40 @@ impl Traffic {
                 );
                 let is_question = matches!(notice.body, Body::Poll(_) | Body::CopyPoll);
                 let message = Message::Notice(Notice { hops_left, ..notice }.into());
-                if is_question && node.is_crowded(Lane::of(&message), link, node.vector.table.next_hop(from))
-                {
-                    node.vector.counters.overflows += 1;
+                let back = parts.vector.table.next_hop(from);
+                if is_question && parts.owner().is_crowded(Lane::of(&message), link, back) {
+                    parts.vector.counters.overflows += 1;
                 } else if is_routine && hops_left >= MAX_HOPS as u8 - LEISURELY_HOPS {
-                    node.vector.post_with_hello(link, message);
+                    parts.vector.post_with_hello(link, message);
                 } else {
-                    node.vector.post(node.now, link, message);
+                    parts.vector.post(parts.now, link, message);
                 }
             }
             return;
         }
         match notice.body {
-            Body::Report { hop, .. } => self.ingress.hear_report(node, from, hop),
-            Body::TurnedBack { ticket, .. } => self.ingress.hear_turned_back(node, ticket),
-            Body::Solicit { dest, hop } => self.ingress.hear_solicit(node, from, dest, hop),
-            Body::Release(release) => self.ingress.hear_release(node, from, release),
-            Body::Poll(poll) => answer_poll(node, from, &poll, (MAX_HOPS as u8).saturating_sub(hops_left)),
-            Body::Receipt(receipt) => self.ingress.hear_receipt(node, from, &receipt),
-            Body::Stranded { is_over } => self.ingress.stranded.hear(node.now, from, is_over),
-            Body::PartStranded(part) => self.ingress.stranded.hear_part(node, from, part),
+            Body::Report { hop, .. } => self.ingress.hear_report(&mut parts.ingress(), from, hop),
+            Body::TurnedBack { ticket, .. } => self.ingress.hear_turned_back(&parts.ingress(), ticket),
+            Body::Solicit { dest, hop } => self.ingress.hear_solicit(&mut parts.ingress(), from, dest, hop),
+            Body::Release(release) => self.ingress.hear_release(&mut parts.ingress(), from, release),
+            Body::Poll(poll) => {
+                answer_poll(&mut parts.ingress(), from, &poll, (MAX_HOPS as u8).saturating_sub(hops_left))
+            }
+            Body::Receipt(receipt) => self.ingress.hear_receipt(&mut parts.ingress(), from, &receipt),
+            Body::Stranded { is_over } => self.ingress.stranded.hear(parts.now, from, is_over),
+            Body::PartStranded(part) => self.ingress.stranded.hear_part(&parts.ingress(), from, part),
             Body::Evict { link, dest } => {
-                self.ingress.hear_eviction(node, Tunnel { owner: from, link }, dest)
+                self.ingress.hear_eviction(&mut parts.ingress(), Tunnel { owner: from, link }, dest)
             }
             Body::Lengthened { link, age } => {
-                self.ingress.hear_lengthened(node, Tunnel { owner: from, link }, age)
+                self.ingress.hear_lengthened(&mut parts.ingress(), Tunnel { owner: from, link }, age)
             }
-            Body::CopyPoll => answer_copy_poll(node, from),
-            Body::CopyCount(count) => self.ingress.hear_copy_count(node, from, count),
-            Body::Offer(offer) => self.owner.hear_offer(node, from, offer),
-            Body::Amend { link, dest, rate } => self.owner.complete_release(node, link, (from, dest), rate),
+            Body::CopyPoll => answer_copy_poll(&mut parts.ingress(), from),
+            Body::CopyCount(count) => self.ingress.hear_copy_count(&mut parts.ingress(), from, count),
+            Body::Offer(offer) => self.owner.hear_offer(&mut parts.owner(), from, offer),
+            Body::Amend { link, dest, rate } => {
+                self.owner.complete_release(&parts.owner(), link, (from, dest), rate)
+            }
         }
     }
 }

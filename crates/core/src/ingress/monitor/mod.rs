@@ -17,7 +17,7 @@ pub(super) use self::stream::StreamLoss;
 pub(super) use self::watch::DarkPath;
 use self::watch::Watch;
 use super::probes::Probes;
-use crate::node::Node;
+use crate::ingress::view::View;
 use crate::wire::{Body, FarClock, Poll, Receipt};
 use crate::{NodeId, PathLabel, Span, Time};
 
@@ -34,7 +34,7 @@ pub(super) struct Monitor {
 
 impl Monitor {
     /// Sends the polls that are due. Call it with every round of hellos.
-    pub fn tick(&mut self, node: &mut Node<'_>, probes: &mut Probes) {
+    pub fn tick(&mut self, node: &mut View<'_>, probes: &mut Probes) {
         let now = node.now;
         if now >= self.next_discovery {
             self.next_discovery = now + DISCOVER_EVERY;
@@ -60,7 +60,7 @@ impl Monitor {
 }
 
 /// Tells an ingress what has arrived here, and how many `hops` its poll took.
-pub(crate) fn answer_poll(node: &mut Node<'_>, ingress: NodeId, poll: &Poll, hops: u8) {
+pub(crate) fn answer_poll(node: &mut View<'_>, ingress: NodeId, poll: &Poll, hops: u8) {
     let Some(meter) = node.meter.streams() else { return };
     let arrived = meter.arrived_from(ingress);
     let unsure = node.runs_late || arrived.is_none();

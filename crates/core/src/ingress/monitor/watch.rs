@@ -11,8 +11,8 @@ use super::stream::{Interval, Reading, Stream, StreamLoss};
 use super::trace::Traces;
 use crate::ingress::context::turn;
 use crate::ingress::probes::Probes;
+use crate::ingress::view::View;
 use crate::map::{Step, length};
-use crate::node::Node;
 use crate::wire::{Body, PathSkew, Poll, Probe, Purpose, Receipt};
 use crate::{
     BlockQuery, Flow, FlowId, FlowKind, InStep, NodeId, PathId, PathLabel, PathTest, Priority, Span,
@@ -141,7 +141,7 @@ impl Watch {
     }
 
     /// Polls the destination if enough has been sent to it since the last receipt, or anything is suspected.
-    pub(super) fn poll(&mut self, node: &mut Node<'_>, probes: &mut Probes) {
+    pub(super) fn poll(&mut self, node: &mut View<'_>, probes: &mut Probes) {
         let (now, dest) = (node.now, self.dest);
         self.due = now + URGENT_EVERY;
         let Some(meter) = node.meter.streams() else { return };
@@ -191,7 +191,7 @@ impl Watch {
 
     /// Asks about the blocks that the last poll or its receipt had no room for. The poll has a number that is not
     /// awaited, so its receipt has no bearing on a verdict.
-    pub(super) fn poll_backlog(&mut self, node: &mut Node<'_>) {
+    pub(super) fn poll_backlog(&mut self, node: &mut View<'_>) {
         self.has_backlog = false;
         let mut blocks = node.meter.streams().map_or(Vec::new(), |meter| meter.block_queries(self.dest));
         blocks.truncate(Poll::MOST_BLOCKS_ALONE);
@@ -201,7 +201,7 @@ impl Watch {
         }
     }
 
-    fn hear_block_reports(&mut self, node: &Node<'_>, receipt: &Receipt) {
+    fn hear_block_reports(&mut self, node: &View<'_>, receipt: &Receipt) {
         let clocks = receipt.clock.zip(node.clock).filter(|(far, (era, _))| far.era == *era);
         let clocks = clocks.map(|(far, (_, steady_for))| InStep {
             since: node.now - steady_for.min(far.steady_for),
@@ -229,7 +229,7 @@ impl Watch {
         (flows, ended)
     }
 
-    fn trace_suspects(&mut self, node: &mut Node<'_>, probes: &mut Probes) {
+    fn trace_suspects(&mut self, node: &mut View<'_>, probes: &mut Probes) {
         let suspects: BTreeSet<_> = self.suspicions(node.now).map(|(label, _)| label).collect();
         let detours =
             node.vector.table.detours(self.dest).into_iter().flat_map(|detours| detours.paths.clone());
@@ -249,7 +249,7 @@ impl Watch {
     }
 
     /// Takes a receipt. Returns how many packets of a [`PathTest`] were sent and lost since the last one.
-    pub fn hear_receipt(&mut self, node: &mut Node<'_>, receipt: &Receipt) -> Option<(f64, f64)> {
+    pub fn hear_receipt(&mut self, node: &mut View<'_>, receipt: &Receipt) -> Option<(f64, f64)> {
         self.hear_block_reports(node, receipt);
         let polled = self.polled.take_if(|_| receipt.number == self.number)?;
         let is_unsure = receipt.unsure || node.runs_late;

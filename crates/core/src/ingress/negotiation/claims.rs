@@ -13,8 +13,8 @@ use crate::ingress::probes::{Probes, is_same, steps};
 use crate::ingress::refusals::{ALIKE, Asked, Refusals};
 use crate::ingress::route::MOST_DETOURS;
 use crate::ingress::steps::{crosses, links};
+use crate::ingress::view::View;
 use crate::map::{Step, Tunnel, length};
-use crate::node::Node;
 use crate::owner::{self, GRANT_LASTS, has_jumped};
 use crate::wire::{Age, Claim, Elasticity, Hop, Probe, Purpose};
 use crate::{Flow, FlowId, Metric, Rate, Span, Time};
@@ -94,7 +94,7 @@ impl Claims {
 
     /// Claims the room for all secured moves again. That keeps the grants from lapsing, and shrinks each to
     /// the flows that use it. Returns false if nothing is secured, or the search has gone on for too long.
-    pub fn renew(&mut self, node: &mut Node<'_>, probes: &mut Probes, survey: &Survey) -> bool {
+    pub fn renew(&mut self, node: &mut View<'_>, probes: &mut Probes, survey: &Survey) -> bool {
         if self.secured.is_empty() || node.now - self.began > GATHER_FOR {
             return false;
         }
@@ -138,7 +138,7 @@ impl Claims {
     /// Returns false if it sent none.
     pub fn send(
         &mut self,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         probes: &mut Probes,
         survey: &Survey,
         moves: Vec<Move>,
@@ -174,7 +174,7 @@ impl Claims {
     }
 
     /// Shrinks the void claims to next to nothing. Until they lapsed, they would keep out this route's own next claims.
-    pub fn give_back(&mut self, node: &mut Node<'_>, probes: &mut Probes, survey: &Survey) {
+    pub fn give_back(&mut self, node: &mut View<'_>, probes: &mut Probes, survey: &Survey) {
         for (ticket, moves) in std::mem::take(&mut self.void) {
             let Move { flow, to, .. } = &moves[0];
             let claim = claim_for(&moves, asked(&moves[0], survey));

@@ -32,8 +32,8 @@ use super::plan::{Move, Planner};
 use super::probes::{Reports, is_same};
 use super::route::{NEXT_CALL, Route};
 use super::steps::URGENT;
+use crate::ingress::view::View;
 use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel, is_longer, length};
-use crate::node::Node;
 use crate::wire::{Hop, Probe, Release};
 use crate::{Flow, LinkId, Metric, PathId, Span, Time};
 
@@ -93,7 +93,7 @@ pub(super) struct Negotiation {
 impl Negotiation {
     /// Starts with a survey of the route's paths. `next_hop` is a feasible next hop that the vector would
     /// rather use, if there is one.
-    pub fn begin(node: &mut Node<'_>, cx: &mut Context, route: &Route, next_hop: Option<LinkId>) -> Self {
+    pub fn begin(node: &mut View<'_>, cx: &mut Context, route: &Route, next_hop: Option<LinkId>) -> Self {
         let paths = route.survey(node, &mut cx.probes, |_, age| age > SURVEY_KEEPS);
         let reroute = next_hop.map(|link| Reroute::explore(node, &mut cx.probes, route.dest, link));
         Self { reroute, ..Self::awaiting(node, route, paths) }
@@ -101,7 +101,7 @@ impl Negotiation {
 
     /// Starts a negotiation because a tunnel, which `hop` describes, has asked for an offer.
     pub fn to_relieve(
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         cx: &mut Context,
         route: &mut Route,
         tunnel: Tunnel,
@@ -118,7 +118,7 @@ impl Negotiation {
 
     /// Starts a negotiation that looks for shorter paths. A detour's tunnels are known, so only the vector's
     /// path may need a survey.
-    pub fn review(node: &mut Node<'_>, cx: &mut Context, route: &Route) -> Self {
+    pub fn review(node: &mut View<'_>, cx: &mut Context, route: &Route) -> Self {
         let on_vector = route.flows_and_next_call(node, cx).iter().any(|flow| flow.path == PathId::VECTOR);
         let paths = route
             .survey(node, &mut cx.probes, |id, age| id == PathId::VECTOR && on_vector && age > SURVEY_KEEPS);
@@ -127,11 +127,11 @@ impl Negotiation {
 
     /// Starts a negotiation that looks for shorter paths although the route is on hold. Only a tunnel that
     /// came back `during` the given time can excuse the change.
-    pub fn after_mend(node: &mut Node<'_>, cx: &mut Context, route: &Route, during: Range<Time>) -> Self {
+    pub fn after_mend(node: &mut View<'_>, cx: &mut Context, route: &Route, during: Range<Time>) -> Self {
         Self { mended: Some(during), ..Self::begin(node, cx, route, None) }
     }
 
-    fn awaiting(node: &Node<'_>, route: &Route, unsurveyed: BTreeSet<PathId>) -> Self {
+    fn awaiting(node: &View<'_>, route: &Route, unsurveyed: BTreeSet<PathId>) -> Self {
         Self {
             stage: Stage::Surveying,
             timeout: node.now + ANSWERED_WITHIN,
@@ -171,7 +171,7 @@ impl Negotiation {
     /// Takes a tunnel's request for an offer. Returns false if it comes too late for this negotiation.
     pub fn hear_solicit(
         &mut self,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         cx: &mut Context,
         route: &Route,
         tunnel: Tunnel,
@@ -208,7 +208,7 @@ impl Negotiation {
     }
 
     /// Goes on to the next stage. Returns false once the negotiation is over.
-    pub fn step(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route) -> bool {
+    pub fn step(&mut self, node: &mut View<'_>, cx: &mut Context, route: &mut Route) -> bool {
         self.timeout = node.now + ANSWERED_WITHIN;
         match self.stage {
             Stage::Surveying => {
@@ -258,18 +258,18 @@ impl Negotiation {
         })
     }
 
-    fn graph(&self, node: &Node<'_>, cx: &mut Context) -> Arc<Graph> {
+    fn graph(&self, node: &View<'_>, cx: &mut Context) -> Arc<Graph> {
         cx.graph(node, if self.offers.asked_by.is_empty() { RECENT_MAP } else { FRESH_MAP })
     }
 
-    fn read_flows(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) {
+    fn read_flows(&mut self, node: &View<'_>, cx: &mut Context, route: &Route) {
         // The next call only looks for a shorter path. It is no load that could leave a full tunnel.
         let shortening = self.stage == Stage::Claiming && self.offers.is_empty();
         let mut flows = if shortening { route.flows_and_next_call(node, cx) } else { node.flows(route.dest) };
         // A flow that has only just begun would pass for a light one, and be left on a path that it overfills.
         // TCP begins with a burst, which says nothing of what follows.
         for flow in flows.iter_mut().filter(|flow| !flow.elastic) {
-            let age = (node.flows_read() - flow.began).clamp(LEAST_AGE, Flow::LEAST_METERED);
+            let age = (node.running().read - flow.began).clamp(LEAST_AGE, Flow::LEAST_METERED);
             flow.rate *= Flow::LEAST_METERED.as_secs() / age.as_secs();
         }
         flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
@@ -282,7 +282,7 @@ impl Negotiation {
     /// A planner for those of the `flows` that the hold lets move.
     fn planner<'a>(
         &'a self,
-        node: &Node<'_>,
+        node: &View<'_>,
         route: &'a Route,
         known: (&'a Graph, &'a Reports),
         flows: &[Flow],
@@ -298,7 +298,7 @@ impl Negotiation {
         planner
     }
 
-    fn offer(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) {
+    fn offer(&mut self, node: &mut View<'_>, cx: &mut Context, route: &Route) {
         let (graph, reports, mut offers) =
             (self.graph(node, cx), &cx.probes.reports, std::mem::take(&mut self.offers));
         let planner = self.planner(node, route, (&graph, reports), &self.survey.flows);
@@ -307,7 +307,7 @@ impl Negotiation {
     }
 
     /// Sends the next round of claims. Returns false if the time has come to move the flows.
-    fn search_on(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
+    fn search_on(&mut self, node: &mut View<'_>, cx: &mut Context, route: &Route) -> bool {
         // No other change can follow for a minute after one that starts the hold. So while traffic is being
         // lost, such a change waits for as long as more room is being found. A window on the new path will
         // excuse another.
@@ -331,14 +331,14 @@ impl Negotiation {
     }
 
     /// Claims room for the flows that should move and have no grant yet. Returns false if there are no such flows.
-    fn claim(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
+    fn claim(&mut self, node: &mut View<'_>, cx: &mut Context, route: &Route) -> bool {
         if route.excused_for(node) == Span::ZERO && self.offers.is_losing(&cx.probes.reports) {
             // A flow that this change overlooks would not count as growth, and so be stuck for the whole hold.
             node.want_fresh_flows();
         }
         self.read_flows(node, cx, route);
         let mut unplaced = self.claims.unplaced(&self.survey.flows);
-        unplaced.retain(|flow| node.flows_read() - flow.began >= LEAST_AGE);
+        unplaced.retain(|flow| node.running().read - flow.began >= LEAST_AGE);
         let (graph, reports) = (self.graph(node, cx), &cx.probes.reports);
         let mut planner = self.planner(node, route, (&graph, reports), &unplaced);
         planner.settled = route.settled_first(&graph);
@@ -370,7 +370,7 @@ impl Negotiation {
 
     /// Moves the flows that have a grant, if the hold allows. Those of a negotiation for a change of the next hop move
     /// only if that `has_switched`.
-    pub fn finish(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route, has_switched: bool) {
+    pub fn finish(&mut self, node: &mut View<'_>, cx: &mut Context, route: &mut Route, has_switched: bool) {
         // A claim leaves out the tunnels that the flow already crosses. If the flow's detour has failed
         // since, it has left those tunnels and has no grant for them.
         self.claims.secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));

@@ -8,8 +8,8 @@ use super::survey::Survey;
 use crate::ingress::plan::{Move, Planner, Relief, is_bulk};
 use crate::ingress::probes::Reports;
 use crate::ingress::route::Route;
+use crate::ingress::view::View;
 use crate::map::Tunnel;
-use crate::node::Node;
 use crate::owner::room::FILL;
 use crate::wire::{Body, Elasticity, Hop, Lot, Offer, Release};
 use crate::{Flow, FlowId, HIGH_SHARE, NodeId, Priority, Rate};
@@ -76,7 +76,7 @@ impl Offers {
     /// it. If a tunnel that has come back `is_excuse` enough for the change, the owners need not ask for another.
     pub fn make(
         &mut self,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         route: &Route,
         known: (&Survey, &Reports),
         mut planner: Planner<'_>,
@@ -126,7 +126,7 @@ impl Offers {
     }
 
     /// Whether the route was released for growth, which is still there. Flows may have ended since the offer.
-    pub fn has_grown(&self, node: &mut Node<'_>, route: &Route, reports: &Reports) -> bool {
+    pub fn has_grown(&self, node: &View<'_>, route: &Route, reports: &Reports) -> bool {
         self.held && {
             node.want_fresh_flows();
             let flows = node.flows(route.dest);
@@ -212,7 +212,7 @@ impl Offers {
     }
 
     /// Tells each owner that released some load how much of it has really left.
-    pub fn close(&self, node: &mut Node<'_>, dest: NodeId, relief: impl Fn(Tunnel) -> Rate) {
+    pub fn close(&self, node: &mut View<'_>, dest: NodeId, relief: impl Fn(Tunnel) -> Rate) {
         for (tunnel, ..) in self.released() {
             node.notify(tunnel.owner, Body::Amend { link: tunnel.link, dest, rate: relief(tunnel) });
         }

@@ -7,15 +7,15 @@ use super::claims::{MOVE_WITHIN, fresh};
 use crate::ingress::probes::{Probes, steps};
 use crate::ingress::route::Route;
 use crate::ingress::steps::links;
+use crate::ingress::view::View;
 use crate::map::Step;
-use crate::node::Node;
 use crate::wire::{Claim, Elasticity, Hop, Probe, Purpose};
 use crate::{LinkId, NodeId, PathId, Rate, Time};
 
 /// The traffic that a change of the next hop for `dest` would move, both this node's own and what it relays. There
 /// is a rate for each destination that has any, since the leaves whose routes follow one group's all move together.
 /// A sender counts with its bursts, even between two of them.
-pub(in crate::ingress) fn vector_rates(node: &mut Node<'_>, dest: NodeId) -> BTreeMap<NodeId, Rate> {
+pub(in crate::ingress) fn vector_rates(node: &View<'_>, dest: NodeId) -> BTreeMap<NodeId, Rate> {
     let mut rates = BTreeMap::new();
     let Some(link) = node.vector.table.next_hop(dest) else { return rates };
     let (bursty, mut peaks) = (node.bursty_senders(link), BTreeMap::<_, Rate>::new());
@@ -46,7 +46,7 @@ pub(super) struct Reroute {
 
 impl Reroute {
     /// Sends a probe through `link`, to learn which tunnels the path through that next hop crosses.
-    pub fn explore(node: &mut Node<'_>, probes: &mut Probes, dest: NodeId, link: LinkId) -> Self {
+    pub fn explore(node: &mut View<'_>, probes: &mut Probes, dest: NodeId, link: LinkId) -> Self {
         let ticket = probes.send(node, (dest, None), vec![link], Purpose::Query(0.0));
         Self { dest, ticket, is_awaited: true, hops: None, fresh: 0, granted: None }
     }
@@ -74,7 +74,7 @@ impl Reroute {
     }
 
     /// Claims room on the tunnels of the new path that the `present` path does not cross, unless the new one is unknown.
-    pub fn claim(&mut self, node: &mut Node<'_>, probes: &mut Probes, present: &[Step]) {
+    pub fn claim(&mut self, node: &mut View<'_>, probes: &mut Probes, present: &[Step]) {
         self.is_awaited = self.hops.is_some();
         let Some(to) = self.path(node.me()) else { return };
         let rate = vector_rates(node, self.dest).remove(&self.dest).unwrap_or(0.0);
@@ -83,14 +83,14 @@ impl Reroute {
     }
 
     /// Shrinks a grant that will not be used to next to nothing, so that it keeps nobody else out.
-    pub fn give_back(&self, node: &mut Node<'_>, probes: &mut Probes) {
+    pub fn give_back(&self, node: &mut View<'_>, probes: &mut Probes) {
         if let Some(to) = self.path(node.me()).filter(|_| self.fresh != 0) {
             probes.send_as(self.ticket, node, (self.dest, None), links(&to), self.reserve(0.0));
         }
     }
 
     /// Tells the route of its new path. Call it once the next hop has changed.
-    pub fn confirm(&self, node: &mut Node<'_>, route: &mut Route) {
+    pub fn confirm(&self, node: &mut View<'_>, route: &mut Route) {
         route.confirm(node, PathId::VECTOR, node.now, self.hops.as_deref().unwrap_or_default());
     }
 }

@@ -5,22 +5,22 @@ use std::collections::BTreeSet;
 use super::Protector;
 use crate::ingress::context::{Context, MEND_IS_NEWS};
 use crate::ingress::route::Route;
+use crate::ingress::view::View;
 use crate::ingress::{Entry, Ingress};
 use crate::map::Tunnel;
-use crate::node::Node;
 use crate::{CopyCount, NodeId, ProtectionView};
 
 impl Ingress {
     /// Gives a protector to each route that has a protected flow, and wakes those whose second path has failed. Call it
     /// with every round of hellos.
-    pub(in crate::ingress) fn find_protected(&mut self, node: &mut Node<'_>) {
+    pub(in crate::ingress) fn find_protected(&mut self, node: &mut View<'_>) {
         if !node.meter.protects() {
             return;
         }
         self.cx.map.need_traits();
         let is_new = |dest: &NodeId| self.entries.get(dest).is_none_or(|entry| entry.protector.is_none());
         let dests: BTreeSet<_> =
-            node.all_flows().iter().filter(|it| it.protected).map(|it| it.dest).filter(is_new).collect();
+            node.running().flows.iter().filter(|it| it.protected).map(|it| it.dest).filter(is_new).collect();
         for dest in dests {
             self.with(node, dest, |entry, node, _| entry.protector = Some(Protector::new(node.now).into()));
         }
@@ -32,7 +32,7 @@ impl Ingress {
 
     /// Has each pair that does not lie apart chosen again while a tunnel that has come back still excuses a change. The
     /// next review may be too late for that. Other pairs can wait, since their change would hold the route's other flows.
-    fn review_pairs_after_mend(&mut self, node: &mut Node<'_>) {
+    fn review_pairs_after_mend(&mut self, node: &mut View<'_>) {
         if !self.cx.map.has_mended(std::mem::replace(&mut self.cx.protection.mends_seen, node.now)) {
             return;
         }
@@ -50,7 +50,7 @@ impl Ingress {
 
     /// The route has changed its next hop without a negotiation. If that has started its hold, it may need a
     /// [standby path](super::keep_standby).
-    pub fn note_switch(&mut self, node: &mut Node<'_>, dest: NodeId) {
+    pub fn note_switch(&mut self, node: &mut View<'_>, dest: NodeId) {
         if node.vector.law.detours
             && node.vector.hold_left(node.now, dest) == node.vector.law.hold
             && node.meter.protects()
@@ -61,9 +61,9 @@ impl Ingress {
 
     fn with_protector(
         &mut self,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         dest: NodeId,
-        act: impl FnOnce(&mut Protector, &mut Node<'_>, &mut Context, &mut Route),
+        act: impl FnOnce(&mut Protector, &mut View<'_>, &mut Context, &mut Route),
     ) {
         if self.entries.contains_key(&dest) {
             self.with(node, dest, |entry, node, cx| {
@@ -72,13 +72,13 @@ impl Ingress {
         }
     }
 
-    pub fn hear_eviction(&mut self, node: &mut Node<'_>, tunnel: Tunnel, dest: NodeId) {
+    pub fn hear_eviction(&mut self, node: &mut View<'_>, tunnel: Tunnel, dest: NodeId) {
         self.with_protector(node, dest, |protector, node, cx, route| {
             protector.evict(node, cx, route, tunnel)
         });
     }
 
-    pub fn hear_copy_count(&mut self, node: &mut Node<'_>, dest: NodeId, count: CopyCount) {
+    pub fn hear_copy_count(&mut self, node: &mut View<'_>, dest: NodeId, count: CopyCount) {
         self.with_protector(node, dest, |protector, node, cx, route| {
             protector.hear_count(node, cx, route, count)
         });

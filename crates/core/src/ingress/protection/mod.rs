@@ -19,8 +19,8 @@ use super::probes::{is_same, steps};
 use super::route::{Granted, Route};
 use super::steps::{crosses, has_loss_price, links};
 use super::together::{Evidence, Finding};
+use crate::ingress::view::View;
 use crate::map::{RECENT_MAP, Step, Tunnel, length};
-use crate::node::Node;
 use crate::owner::has_jumped;
 use crate::wire::{Body, Claim, Elasticity, Hop, Probe, Purpose};
 use crate::{CopyCount, Flow, Metric, NoSecondPath, NodeId, PathId, Rate, Span, Time};
@@ -97,7 +97,7 @@ impl Protector {
     /// Does what is due. Returns when more is, or `None` once the route has long had no protected flow.
     pub fn tend(
         &mut self,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         cx: &mut Context,
         route: &mut Route,
         is_negotiating: bool,
@@ -162,7 +162,7 @@ impl Protector {
     }
 
     /// Has the pair chosen again if the flows have left their path, or that of the copies has failed.
-    fn note_paths(&mut self, node: &Node<'_>, route: &Route, first: Option<PathId>) {
+    fn note_paths(&mut self, node: &View<'_>, route: &Route, first: Option<PathId>) {
         let (now, steps) = (node.now, first.map_or(&[][..], |id| &route.paths[&id].steps));
         if !steps.is_empty() && !is_same(steps, &self.first) {
             if !self.first.is_empty() {
@@ -188,7 +188,7 @@ impl Protector {
     /// Chooses the paths, and claims room on them if they are not the present ones. Returns how soon to choose again.
     fn choose(
         &mut self,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         cx: &mut Context,
         route: &mut Route,
         first: PathId,
@@ -196,7 +196,7 @@ impl Protector {
     ) -> Span {
         let (now, dest) = (node.now, route.dest);
         // A flow that has only just begun would pass for a light one.
-        if flows.iter().all(|flow| node.flows_read() - flow.began < Flow::LEAST_METERED) {
+        if flows.iter().all(|flow| node.running().read - flow.began < Flow::LEAST_METERED) {
             return Flow::LEAST_METERED;
         }
         let (held, is_excused) = (route.hold_left(node), route.repair_excused_for(node) > Span::ZERO);
@@ -282,7 +282,7 @@ impl Protector {
     /// Makes the change that an attempt was for, if all its claims were granted and the route may still change.
     fn finish(
         &mut self,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         cx: &mut Context,
         route: &mut Route,
         flows: &[Flow],
@@ -368,7 +368,7 @@ impl Protector {
     }
 
     /// Stops the route's repair packets, if they may cross this tunnel, and looks for other room.
-    fn evict(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route, tunnel: Tunnel) {
+    fn evict(&mut self, node: &mut View<'_>, cx: &mut Context, route: &mut Route, tunnel: Tunnel) {
         // Copies stray from a path that has failed.
         let is_new = !cx.protection.has_refused(node.now, tunnel, Elasticity::Repair, 0.0);
         if route.second().is_some_and(|it| crosses(&it.path.steps, tunnel) || is_new && it.failed.is_some()) {
@@ -378,7 +378,7 @@ impl Protector {
         }
     }
 
-    fn hear_count(&mut self, node: &Node<'_>, cx: &mut Context, route: &mut Route, count: CopyCount) {
+    fn hear_count(&mut self, node: &View<'_>, cx: &mut Context, route: &mut Route, count: CopyCount) {
         let (now, Some(second)) = (node.now, route.second().filter(|it| it.failed.is_none())) else { return };
         let (second, Some(finding)) = (&second.path.steps, self.evidence.hear(count)) else { return };
         self.evidence.begin_again();
@@ -399,7 +399,7 @@ impl Protector {
 
 /// Gives a route a standby path as part of the change that starts its hold, and drops it when the hold ends. A protected
 /// flow that begins meanwhile could otherwise have no second path. A node without a protected class does none of this.
-pub(super) fn keep_standby(node: &mut Node<'_>, cx: &mut Context, route: &mut Route) {
+pub(super) fn keep_standby(node: &mut View<'_>, cx: &mut Context, route: &mut Route) {
     let (dest, held) = (route.dest, route.hold_left(node));
     if held == Span::ZERO {
         return route.drop_standby(node);
@@ -447,7 +447,7 @@ fn is_mended(now: Time, cx: &Context, path: &[Step]) -> bool {
 }
 
 /// Tells an ingress what has arrived here of its protected packets.
-pub(crate) fn answer_copy_poll(node: &mut Node<'_>, ingress: NodeId) {
+pub(crate) fn answer_copy_poll(node: &mut View<'_>, ingress: NodeId) {
     if let Some(count) = node.meter.streams().and_then(|meter| meter.copies_from(ingress)) {
         node.notify(ingress, Body::CopyCount(count));
     }

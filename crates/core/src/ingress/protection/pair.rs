@@ -10,9 +10,9 @@ use crate::ingress::pairs::Shared;
 use crate::ingress::plan::{elasticity, worth_taking};
 use crate::ingress::probes::{Reports, is_same};
 use crate::ingress::steps::{crosses, has_loss_price};
+use crate::ingress::view::View;
 use crate::link::SHUNNED;
 use crate::map::{Graph, Step, Tunnel, length};
-use crate::node::Node;
 use crate::owner::room::{FILL, REPAIR_FILL};
 use crate::wire::Elasticity;
 use crate::{Flow, Metric, NodeId, Rate};
@@ -52,7 +52,7 @@ pub(super) struct Present<'a> {
 }
 
 pub(super) struct Chooser<'a> {
-    pub node: &'a Node<'a>,
+    pub node: &'a View<'a>,
     pub graph: &'a Graph,
     pub reports: &'a Reports,
     pub shared: &'a Shared,

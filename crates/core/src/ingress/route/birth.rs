@@ -8,9 +8,10 @@
 use super::{Path, Route, carried};
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::crosses;
+use crate::ingress::view::View;
 use crate::map::length;
-use crate::node::{Node, typical_rate};
 use crate::owner::room::OVERFLOWING;
+use crate::readings::typical_rate;
 use crate::wire::Hop;
 use crate::{Births, ByPriority, Flow, Metric, PathId, Priority, Rate, Span, Time};
 
@@ -59,10 +60,10 @@ impl Route {
     }
 
     /// Where the priority has too few of the route's `flows`, all of those are the guide, or else all of the node's.
-    pub(super) fn flow_sizes(&self, node: &mut Node<'_>, flows: &[Flow], priority: Priority) -> FlowSizes {
+    pub(super) fn flow_sizes(&self, node: &View<'_>, flows: &[Flow], priority: Priority) -> FlowSizes {
         let alike = Vec::from_iter(flows.iter().copied().filter(|flow| flow.priority == priority));
         let enough = [&alike[..], flows].into_iter().find(|it| it.len() >= FEW_FLOWS);
-        let running = enough.map_or_else(|| node.typical_rate(), typical_rate);
+        let running = enough.map_or_else(|| node.running().typical, typical_rate);
         let lighter = |ended: Rate| if running > 0.0 { ended.min(running) } else { ended };
         FlowSizes { running, expected: self.call_rate().map_or(running, lighter) }
     }
@@ -79,7 +80,7 @@ impl Route {
     }
 
     /// Ranks the paths for new flows of each priority. Returns whether that changed anything.
-    pub(super) fn rank_for_births(&mut self, node: &mut Node<'_>) -> bool {
+    pub(super) fn rank_for_births(&mut self, node: &View<'_>) -> bool {
         let flows = node.flows(self.dest);
         let open = self.open_paths(node, &flows);
         let expected = ByPriority::from_fn(|priority| self.flow_sizes(node, &flows, priority).expected);
@@ -115,7 +116,7 @@ impl Route {
     }
 
     /// The paths that new flows may take, which always include the vector's, each with its tunnels' present loads.
-    fn open_paths(&self, node: &Node<'_>, flows: &[Flow]) -> Vec<(PathId, Vec<Hop>)> {
+    fn open_paths(&self, node: &View<'_>, flows: &[Flow]) -> Vec<(PathId, Vec<Hop>)> {
         let is_open = |&(&id, path): &(&PathId, &Path)| {
             // The size of a new flow's packets is unknown, so it avoids a detour that drops large ones.
             let whole = path.hops.iter().all(|hop| hop.fits.is_none());
@@ -138,7 +139,7 @@ impl Route {
     /// Ranks the `open` paths for a new flow of this priority and rate. Each comes with whether that flow would overflow it.
     fn cheapest_first(
         &self,
-        node: &Node<'_>,
+        node: &View<'_>,
         open: &[(PathId, Vec<Hop>)],
         priority: Priority,
         rate: Rate,
@@ -161,7 +162,7 @@ impl Route {
         costs.into_iter().map(|(overflow, _, id)| (id, overflow > 0)).collect()
     }
 
-    pub(super) fn choose_newborn(&mut self, node: &mut Node<'_>) {
+    pub(super) fn choose_newborn(&mut self, node: &mut View<'_>) {
         if self.has_detours() && self.rank_for_births(node) {
             self.publish(node);
         }
@@ -169,7 +170,7 @@ impl Route {
 
     /// Chooses the path for new flows again if a few more could overflow a path before the next probe.
     /// Returns when to call it again.
-    pub fn watch_births(&mut self, node: &mut Node<'_>) -> Time {
+    pub fn watch_births(&mut self, node: &mut View<'_>) -> Time {
         let flows = node.flows(self.dest);
         let few = (FEW_FLOWS - 1) as Rate * typical_rate(&flows);
         let is_tight = |path| self.hops_with(path, &flows, few).any(|hop| hop.is_overflowing());

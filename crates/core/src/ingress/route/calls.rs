@@ -10,8 +10,8 @@ use crate::ingress::context::Context;
 use crate::ingress::monitor::StreamLoss;
 use crate::ingress::plan::Move;
 use crate::ingress::steps::URGENT;
+use crate::ingress::view::View;
 use crate::map::{RECENT_MAP, is_longer, length};
-use crate::node::Node;
 use crate::wire::Hop;
 use crate::{Flow, FlowId, Priority, Rate, Span, Time};
 
@@ -25,7 +25,7 @@ const KEPT_FOR_CALLS: Span = Span::secs(600);
 
 impl Route {
     /// Takes note of the flows that have ended lately. Call it every few seconds.
-    pub fn note_calls(&mut self, node: &mut Node<'_>) {
+    pub fn note_calls(&mut self, node: &View<'_>) {
         let all = node.ended_to(self.dest);
         let turnover = all.iter().map(|ended| ended.rate).sum();
         self.calls.iter_mut().for_each(|calls| calls.turnover = turnover);
@@ -65,13 +65,13 @@ impl Route {
     }
 
     /// For how long the detour is offered to new flows after it last had one.
-    pub(super) fn kept_unused(&self, node: &Node<'_>, path: &Path) -> Span {
+    pub(super) fn kept_unused(&self, node: &View<'_>, path: &Path) -> Span {
         let is_vital = is_longer(node.vector.metric(self.dest), URGENT, length(&path.steps));
         if self.calls.is_some() && is_vital { KEPT_FOR_CALLS } else { KEPT_UNUSED }
     }
 
     /// Whether a flow sends bursts again and again. The route then has to know the capacities of its paths.
-    pub fn has_bursts(&self, node: &mut Node<'_>) -> bool {
+    pub fn has_bursts(&self, node: &View<'_>) -> bool {
         node.living_flows(self.dest).iter().any(|flow| flow.recurring_peak() > 0.0)
     }
 
@@ -85,7 +85,7 @@ impl Route {
     }
 
     /// Judges the flows' bursts by the `loss` of their streams, where that is known.
-    pub fn judge_bursts(&mut self, node: &mut Node<'_>, loss: impl Fn(&Flow) -> Option<StreamLoss>) {
+    pub fn judge_bursts(&mut self, node: &View<'_>, loss: impl Fn(&Flow) -> Option<StreamLoss>) {
         let flows = node.living_flows(self.dest);
         self.burst_prices.retain(&flows);
         for flow in flows.iter().filter(|flow| flow.bursts.is_some()) {
@@ -97,7 +97,7 @@ impl Route {
 
     /// Begins the trials of the flows that these moves take to a line that their bursts fill. A move's own flow shows
     /// only the bursts that room was claimed for.
-    pub(super) fn try_bursts(&mut self, node: &mut Node<'_>, moves: &[(Move, Vec<Hop>)]) {
+    pub(super) fn try_bursts(&mut self, node: &View<'_>, moves: &[(Move, Vec<Hop>)]) {
         let moves: BTreeMap<_, _> = moves.iter().map(|(it, hops)| (it.flow.id, (it, hops))).collect();
         for flow in node.living_flows(self.dest) {
             if let Some((it, hops)) = moves.get(&flow.id)
@@ -113,16 +113,16 @@ impl Route {
     }
 
     /// Forgets where the flows that have ended were moved to.
-    pub(super) fn forget_ended(&mut self, node: &mut Node<'_>) {
+    pub(super) fn forget_ended(&mut self, node: &View<'_>) {
         let living: BTreeSet<_> = node.living_flows(self.dest).iter().map(|flow| flow.id).collect();
         self.moved.retain(|flow, _| living.contains(flow));
     }
 
     /// The running flows and the paused ones that are urgently slow or overflow their path, heaviest first. If a call is
     /// expected and would start on an urgently slow path, its stand-in is among them.
-    pub fn flows_and_next_call(&self, node: &mut Node<'_>, cx: &mut Context) -> Vec<Flow> {
+    pub fn flows_and_next_call(&self, node: &View<'_>, cx: &mut Context) -> Vec<Flow> {
         let mut flows = node.flows(self.dest);
-        let mut is_slow = |node: &Node<'_>, path| {
+        let mut is_slow = |node: &View<'_>, path| {
             is_longer(self.length_of(node, path), URGENT, cx.graph(node, RECENT_MAP).distance(self.dest))
         };
         let mut paused = node.paused_flows(self.dest);

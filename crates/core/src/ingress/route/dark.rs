@@ -11,9 +11,9 @@ use crate::ingress::faults::Fault;
 use crate::ingress::monitor::{DarkPath, MOST_KINDS};
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::{crosses, nodes};
+use crate::ingress::view::View;
 use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, Step, Tunnel, length};
-use crate::node::Node;
 use crate::vector::spans_last_resort;
 use crate::{Cause, Event, Flow, FlowKind, Metric, PathId, Span, Time};
 
@@ -31,7 +31,7 @@ const MOST_TESTS: usize = 6;
 
 impl Route {
     /// Takes the verdict on a path. Returns whether its flows have left it.
-    pub fn leave_dark_path(&mut self, node: &mut Node<'_>, cx: &mut Context, dark: &DarkPath) -> bool {
+    pub fn leave_dark_path(&mut self, node: &mut View<'_>, cx: &mut Context, dark: &DarkPath) -> bool {
         let (now, &DarkPath { id, ref steps, .. }) = (node.now, dark);
         let Some(path) = self.paths.get_mut(&id) else { return false };
         if id == PathId::VECTOR && !is_same(&path.steps, steps) {
@@ -56,7 +56,7 @@ impl Route {
     }
 
     /// The kinds that a verdict names, less any priority that is dark only for being a few flows' own.
-    fn kinds_to_move(&self, node: &mut Node<'_>, dark: &DarkPath) -> BTreeSet<FlowKind> {
+    fn kinds_to_move(&self, node: &View<'_>, dark: &DarkPath) -> BTreeSet<FlowKind> {
         let (mut kinds, mut riders) = (dark.kinds.clone(), node.flows(self.dest));
         riders.retain(|flow| flow.path == dark.id && kinds.contains(&FlowKind::Priority(flow.priority)));
         let (silent, others): (Vec<Flow>, _) =
@@ -92,7 +92,7 @@ impl Route {
 
     /// Moves the flows for which the path is dark to another. Like any repair, this ignores the hold and asks for no
     /// room. Returns false if there is no other path.
-    fn escape(&mut self, node: &mut Node<'_>, cx: &mut Context, from: PathId) -> bool {
+    fn escape(&mut self, node: &mut View<'_>, cx: &mut Context, from: PathId) -> bool {
         let (now, dest, left) = (node.now, self.dest, self.paths[&from].steps.clone());
         let mut flows = node.living_flows(dest);
         flows.retain(|flow| flow.path == from && self.faults.darkens(flow, from, &left));
@@ -120,7 +120,7 @@ impl Route {
 
     /// The shortest of the paths with the fewest suspects, unless it is known to be dark for these flows too. A path that
     /// delivers beats one that does not, so if no ordinary one is left, it may be a last resort, or have a hole that they pass.
-    pub(super) fn way_out(&self, node: &Node<'_>, cx: &mut Context, flows: &[Flow]) -> Option<Vec<Step>> {
+    pub(super) fn way_out(&self, node: &View<'_>, cx: &mut Context, flows: &[Flow]) -> Option<Vec<Step>> {
         let bears = |fault: &&Fault| {
             fault.hits_all() || flows.is_empty() || flows.iter().any(|flow| fault.hits(flow))
         };
@@ -155,7 +155,7 @@ impl Route {
     }
 
     /// Whether the detour is a *refuge*: it has flows that have left a dark path, and so may not fall back on the vector.
-    pub(super) fn is_refuge(&self, node: &mut Node<'_>, id: PathId) -> bool {
+    pub(super) fn is_refuge(&self, node: &View<'_>, id: PathId) -> bool {
         !self.faults.is_empty()
             && node.flows(self.dest).iter().any(|flow| flow.path == id && self.faults.has_fled(flow))
     }
@@ -168,7 +168,7 @@ impl Route {
 
     /// Moves the flows that have come back onto a dark path, as they do when their detour fails. Returns when to
     /// call it again.
-    pub fn stay_off_dark_paths(&mut self, node: &mut Node<'_>, cx: &mut Context) -> Time {
+    pub fn stay_off_dark_paths(&mut self, node: &mut View<'_>, cx: &mut Context) -> Time {
         if self.faults.is_empty() {
             return Time::NEVER;
         }
@@ -185,7 +185,7 @@ impl Route {
     }
 
     /// Forgets the faults that are over, and starts the next test.
-    pub fn review_faults(&mut self, node: &mut Node<'_>, cx: &mut Context) {
+    pub fn review_faults(&mut self, node: &mut View<'_>, cx: &mut Context) {
         if self.faults.is_empty() {
             return;
         }
@@ -210,7 +210,7 @@ impl Route {
     }
 
     /// Takes the numbers of test packets that were sent and lost since the last receipt.
-    pub fn hear_test(&mut self, node: &mut Node<'_>, cx: &mut Context, tally: (f64, f64)) {
+    pub fn hear_test(&mut self, node: &mut View<'_>, cx: &mut Context, tally: (f64, f64)) {
         if self.faults.hear_test(node.now, tally) {
             cx.testing.remove(&self.dest);
             self.publish(node);

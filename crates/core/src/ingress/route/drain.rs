@@ -11,9 +11,9 @@ use super::{Path, Route, carried};
 use crate::ingress::context::{Context, NOTICE_TAKES};
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::crosses;
+use crate::ingress::view::View;
 use crate::link::{FAILED, LAST_RESORT};
 use crate::map::Tunnel;
-use crate::node::Node;
 use crate::owner::has_jumped;
 use crate::wire::Hop;
 use crate::{Metric, NodeId, PathId, Span, Time};
@@ -42,7 +42,7 @@ impl Drained {
 
 impl Route {
     /// Keeps the report for the detours that cross a new last resort, and are not leaving it yet.
-    pub(super) fn keep_report(&mut self, node: &Node<'_>, since: Time, tunnel: Tunnel, hop: &Hop) {
+    pub(super) fn keep_report(&mut self, node: &View<'_>, since: Time, tunnel: Tunnel, hop: &Hop) {
         // No path avoids this node's own drain.
         let own = if tunnel.owner == node.me() { node.vector.drain_penalty } else { Metric::ZERO };
         if hop.cost - own < LAST_RESORT || node.now >= since + hop.window {
@@ -60,7 +60,7 @@ impl Route {
     }
 
     /// Compares the kept reports with the vector's present metric.
-    pub fn review_kept_reports(&mut self, node: &mut Node<'_>) {
+    pub fn review_kept_reports(&mut self, node: &mut View<'_>) {
         for it in Vec::from_iter(self.paths.values_mut().filter_map(|path| path.drained.take())) {
             self.hear_report(node, it.since, it.owner, &it.hop);
         }
@@ -69,7 +69,7 @@ impl Route {
     /// Takes a report on a tunnel for which the detour `id` is to be left. Returns true if its flows may stay for now,
     /// which they may if the tunnel has become a last resort and is no worse than it was. On a [refuge](Self::is_refuge)
     /// they may unless it has failed.
-    pub(super) fn vacate(&mut self, node: &mut Node<'_>, id: PathId, tunnel: Tunnel, hop: &Hop) -> bool {
+    pub(super) fn vacate(&mut self, node: &mut View<'_>, id: PathId, tunnel: Tunnel, hop: &Hop) -> bool {
         let is_refuge = hop.cost < FAILED && self.is_refuge(node, id);
         let Some(path) = self.paths.get_mut(&id).filter(|path| crosses(&path.steps, tunnel)) else {
             return false;
@@ -91,7 +91,7 @@ impl Route {
 
     /// Drops the detours that are being vacated, once the search for other room `is_over` or has taken too long.
     /// A refuge is kept while it is still its flows' best way out. Returns when to call it again.
-    pub fn finish_vacating(&mut self, node: &mut Node<'_>, cx: &mut Context, is_over: bool) -> Time {
+    pub fn finish_vacating(&mut self, node: &mut View<'_>, cx: &mut Context, is_over: bool) -> Time {
         let now = node.now;
         let is_due = |path: &Path| path.vacated_by.is_some_and(|by| is_over || now >= by);
         for id in Vec::from_iter(self.detours().filter(|(_, path)| is_due(path)).map(|(id, _)| id)) {

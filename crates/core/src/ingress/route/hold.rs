@@ -5,9 +5,9 @@ use super::{MOST_DETOURS, NEXT_CALL, Route, carried};
 use crate::ingress::plan::Move;
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::crosses;
+use crate::ingress::view::View;
 use crate::link::FAILED;
 use crate::map::{Step, Tunnel};
-use crate::node::Node;
 use crate::vector::{Freedom, Motive, bears};
 use crate::wire::{Growth, Hop};
 use crate::{Flow, FlowId, PathId, Rate, Span, Time};
@@ -26,16 +26,16 @@ impl Route {
         !self.has_detours() || self.paths.get(&id).is_some_and(|path| bears(path.used, until))
     }
 
-    fn freedom(&self, node: &Node<'_>) -> Freedom {
+    fn freedom(&self, node: &View<'_>) -> Freedom {
         let used = if self.has_detours() { self.paths[&PathId::VECTOR].used } else { Time::NEVER };
         node.vector.freedom(node.now, self.dest, self.hold.flows, used)
     }
 
-    pub fn excused_for(&self, node: &Node<'_>) -> Span {
+    pub fn excused_for(&self, node: &View<'_>) -> Span {
         self.freedom(node).excused_for()
     }
 
-    pub fn note_use(&mut self, node: &mut Node<'_>) {
+    pub fn note_use(&mut self, node: &View<'_>) {
         for flow in node.flows(self.dest) {
             self.paths.entry(flow.path).and_modify(|path| path.used = node.now);
         }
@@ -44,12 +44,12 @@ impl Route {
         }
     }
 
-    pub fn hold_left(&self, node: &Node<'_>) -> Span {
+    pub fn hold_left(&self, node: &View<'_>) -> Span {
         self.freedom(node).hold_left
     }
 
     /// Lifts the hold if flows are on a detour through the tunnel, which has been longer `since` then.
-    pub fn hear_lengthened(&self, node: &mut Node<'_>, tunnel: Tunnel, since: Time) {
+    pub fn hear_lengthened(&self, node: &mut View<'_>, tunnel: Tunnel, since: Time) {
         let flows = node.flows(self.dest);
         let mut used = self.detours().filter(|&(id, _)| carried(&flows, id) > 0.0);
         if let Some((_, path)) = used.find(|(_, path)| crosses(&path.steps, tunnel)) {
@@ -67,29 +67,29 @@ impl Route {
             && self.paths[&PathId::VECTOR].hops.iter().any(fails)
     }
 
-    pub fn drops_any(&self, node: &mut Node<'_>) -> bool {
+    pub fn drops_any(&self, node: &View<'_>) -> bool {
         node.flows(self.dest).iter().any(|flow| self.drops(flow))
     }
 
     /// Whether the hold forbids the route's flows to leave the tunnel that `hop` describes.
-    pub fn is_held_on(&self, node: &Node<'_>, hop: &Hop) -> bool {
+    pub fn is_held_on(&self, node: &View<'_>, hop: &Hop) -> bool {
         self.freedom(node).is_held(hop.is_overflowing())
     }
 
     /// Ends the hold, because a change of topology is about to move the route's flows.
-    pub(super) fn end_hold(&mut self, node: &mut Node<'_>) {
+    pub(super) fn end_hold(&mut self, node: &mut View<'_>) {
         self.hold.flows.held_until = Time(0);
         node.vector.end_hold(self.dest);
     }
 
     /// Updates the hold for a move that could wait. Returns false if the hold forbids the move.
-    pub fn begin_shortcut(&self, node: &mut Node<'_>) -> bool {
+    pub fn begin_shortcut(&self, node: &mut View<'_>) -> bool {
         node.vector.begin_move(node.now, self.dest, self.freedom(node), Motive::Gain)
     }
 
     /// Updates the hold for a move off a full tunnel. Returns false if the hold forbids the move. `grown`
     /// says that the route's own new flows have filled the tunnel.
-    pub fn begin_spill(&self, node: &mut Node<'_>, grown: bool) -> bool {
+    pub fn begin_spill(&self, node: &mut View<'_>, grown: bool) -> bool {
         node.vector.begin_move(
             node.now,
             self.dest,
@@ -100,7 +100,7 @@ impl Route {
 
     /// Whether the flow may be moved. One that has moved within the hold may not, so that it cannot go back,
     /// unless a change of topology or a shift excuses it.
-    pub fn may_move(&self, node: &Node<'_>, flow: FlowId) -> bool {
+    pub fn may_move(&self, node: &View<'_>, flow: FlowId) -> bool {
         self.moved.get(&flow).is_none_or(|(_, stays_until)| node.now >= *stays_until)
             || self.freedom(node).may_move_again()
     }
@@ -110,7 +110,7 @@ impl Route {
     /// flow gets a detour along the vector's present path instead, for the length of its hold.
     ///
     /// A move that a change of topology excuses needs none. The routes are still settling, and the flow goes with them.
-    pub(super) fn must_pin(&self, node: &Node<'_>, it: &Move) -> bool {
+    pub(super) fn must_pin(&self, node: &View<'_>, it: &Move) -> bool {
         let first = |steps: &[Step]| steps.first().map(|step| step.tunnel);
         !self.freedom(node).is_settling()
             && is_same(&self.paths[&PathId::VECTOR].steps, &it.to)
@@ -119,7 +119,7 @@ impl Route {
     }
 
     /// Drops the pinned detours whose time is over. One that the vector has left meanwhile stays, like any other detour.
-    pub(super) fn release_pins(&mut self, node: &mut Node<'_>) {
+    pub(super) fn release_pins(&mut self, node: &mut View<'_>) {
         let now = node.now;
         let is_over = |until: Time| now >= until;
         self.drop_copies_of_vector(node, |path| path.pinned_until.is_some_and(is_over));
@@ -129,7 +129,7 @@ impl Route {
     /// How much more these flows send into the tunnel than the route did at its last change.
     ///
     /// The growth is given as zero until the load that the hold began with is known.
-    pub fn growth(&self, node: &Node<'_>, flows: &[Flow], tunnel: Tunnel) -> Growth {
+    pub fn growth(&self, node: &View<'_>, flows: &[Flow], tunnel: Tunnel) -> Growth {
         let age = node.vector.law.hold - self.hold_left(node);
         let noted = node.now - self.hold.changed <= age + METERED_WITHIN && !self.hold.baseline_is_open;
         let crossing = self.paths.iter().filter(|(_, path)| crosses(&path.steps, tunnel));
@@ -143,7 +143,7 @@ impl Route {
 
     /// Raises the baselines once the flows that began just before the last change are metered in full, so
     /// that those do not pass for growth. Returns when to call it again.
-    pub fn finish_baseline(&mut self, node: &mut Node<'_>) -> Time {
+    pub fn finish_baseline(&mut self, node: &View<'_>) -> Time {
         if self.hold.baseline_is_open && node.now >= self.hold.changed + METERED_WITHIN {
             let mut flows = node.flows(self.dest);
             flows.retain(|flow| flow.began <= self.hold.changed);
@@ -169,7 +169,7 @@ impl Route {
         }
     }
 
-    pub(super) fn note_change(&mut self, node: &mut Node<'_>) {
+    pub(super) fn note_change(&mut self, node: &View<'_>) {
         let flows = node.flows(self.dest);
         self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&flows, id));
         (self.hold.changed, self.hold.baseline_is_open) = (node.now, true);

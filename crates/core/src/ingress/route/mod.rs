@@ -25,9 +25,9 @@ use super::faults::Faults;
 use super::plan::Move;
 use super::probes::{Probes, is_same, steps};
 use super::steps::{crosses, links, nodes};
+use crate::ingress::view::View;
 use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{FRESH_MAP, Graph, Step, Tunnel, length};
-use crate::node::Node;
 use crate::owner::{FILL, has_jumped};
 use crate::vector::FlowHold;
 use crate::vector::spans_last_resort;
@@ -189,7 +189,7 @@ impl Route {
         self.paths.len() > 1
     }
 
-    pub fn length_of(&self, node: &Node<'_>, id: PathId) -> Metric {
+    pub fn length_of(&self, node: &View<'_>, id: PathId) -> Metric {
         if id == PathId::VECTOR { node.vector.metric(self.dest) } else { length(&self.paths[&id].steps) }
     }
 
@@ -221,7 +221,7 @@ impl Route {
     /// paths.
     pub fn survey(
         &self,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         probes: &mut Probes,
         is_stale: impl Fn(PathId, Span) -> bool,
     ) -> BTreeSet<PathId> {
@@ -234,7 +234,7 @@ impl Route {
     }
 
     /// Sends the regular probes that keep the paths confirmed. Call it once in each `period`.
-    pub fn refresh(&self, node: &mut Node<'_>, probes: &mut Probes, period: Span) {
+    pub fn refresh(&self, node: &mut View<'_>, probes: &mut Probes, period: Span) {
         let (hurried, has_bursts) = (period < LEISURELY, self.has_bursts(node));
         let heaviest = node.flows(self.dest).first().map_or(0.0, |flow| flow.rate);
         for (&id, path) in &self.paths {
@@ -254,14 +254,14 @@ impl Route {
         }
     }
 
-    pub fn probe(&self, node: &mut Node<'_>, probes: &mut Probes, id: PathId, purpose: Purpose) -> u16 {
+    pub fn probe(&self, node: &mut View<'_>, probes: &mut Probes, id: PathId, purpose: Purpose) -> u16 {
         let path = self.paths.get(&id).filter(|_| id != PathId::VECTOR);
         probes.send(node, (self.dest, Some(id)), path.map_or(Vec::new(), |path| links(&path.steps)), purpose)
     }
 
     /// Takes the reports in a probe of path `id` that was sent at `sent`. A detour is dropped if the probe
     /// did not follow it to the destination.
-    pub fn confirm(&mut self, node: &mut Node<'_>, id: PathId, sent: Time, hops: &[Hop]) {
+    pub fn confirm(&mut self, node: &mut View<'_>, id: PathId, sent: Time, hops: &[Hop]) {
         self.confirm_second(node, id, sent, hops);
         let Some(path) = self.paths.get_mut(&id).filter(|path| sent >= path.confirmed) else { return };
         let seen = steps(node.me(), hops);
@@ -306,7 +306,7 @@ impl Route {
     /// Drops the detours that cross the reported tunnel, if it has failed or is too narrow for their flows'
     /// packets. In a settling window, it is enough that the tunnel is a last resort that the vector's path
     /// avoids, or that its delay has jumped and makes the detour longer than that path. The report was made no earlier than `since`.
-    pub fn hear_report(&mut self, node: &mut Node<'_>, since: Time, owner: NodeId, hop: &Hop) {
+    pub fn hear_report(&mut self, node: &mut View<'_>, since: Time, owner: NodeId, hop: &Hop) {
         let (vector, tunnel) = (node.vector.metric(self.dest), Tunnel { owner, link: hop.link });
         self.hear_of_second(since, tunnel, hop);
         if self.awaits_destination(node, tunnel, hop) {
@@ -343,7 +343,7 @@ impl Route {
     }
 
     /// Probes the detours that go unconfirmed, and drops them if that does not help. Returns when to call it again.
-    pub fn check_silence(&mut self, node: &mut Node<'_>, cx: &mut Context) -> Time {
+    pub fn check_silence(&mut self, node: &mut View<'_>, cx: &mut Context) -> Time {
         let now = node.now;
         let absent = self.absence.paths.clone();
         let limit = |id| if absent.contains(&id) { CONFIRMED_AFTER_RESTART } else { CONFIRMED_WITHIN };
@@ -365,7 +365,7 @@ impl Route {
     }
 
     /// Drops the detours that go unused.
-    pub fn expire(&mut self, node: &mut Node<'_>) {
+    pub fn expire(&mut self, node: &mut View<'_>) {
         let now = node.now;
         let is_retired = |path: &Path| now - path.used >= self.kept_unused(node, path) + RETIRED_FOR;
         let retired: Vec<_> = self
@@ -379,7 +379,7 @@ impl Route {
 
     /// Drops the detours that `failed` picks, which puts their flows back on the vector. Like any repair,
     /// this ignores the hold and asks for no room. Returns whether any flow moved.
-    fn abandon(&mut self, node: &mut Node<'_>, failed: impl Fn(PathId, &Path) -> bool) -> bool {
+    fn abandon(&mut self, node: &mut View<'_>, failed: impl Fn(PathId, &Path) -> bool) -> bool {
         let lost: Vec<_> = self.detours().filter(|&(id, path)| failed(id, path)).collect();
         if lost.is_empty() {
             return false;
@@ -407,7 +407,7 @@ impl Route {
         moved
     }
 
-    fn retain(&mut self, node: &mut Node<'_>, keep: impl Fn(PathId, &Path) -> bool) {
+    fn retain(&mut self, node: &mut View<'_>, keep: impl Fn(PathId, &Path) -> bool) {
         let before = self.paths.len();
         self.paths.retain(|&id, path| id == PathId::VECTOR || keep(id, path));
         if self.paths.len() != before {
@@ -416,7 +416,7 @@ impl Route {
         }
     }
 
-    fn publish(&mut self, node: &mut Node<'_>) {
+    fn publish(&mut self, node: &mut View<'_>) {
         if !self.has_detours() {
             // A flow that has come back to the vector must stay there for its hold, even if new detours are made.
             self.moved.retain(|_, (path, stays_until)| *path == PathId::VECTOR && node.now < *stays_until);
@@ -435,7 +435,7 @@ impl Route {
     }
 
     /// Carries out all these moves as one change. Each move comes with the reports in the probe that claimed its room.
-    pub fn change(&mut self, node: &mut Node<'_>, moves: &[(Move, Vec<Hop>)], next_id: &mut u16) {
+    pub fn change(&mut self, node: &mut View<'_>, moves: &[(Move, Vec<Hop>)], next_id: &mut u16) {
         let now = node.now;
         self.forget_ended(node);
         self.try_bursts(node, moves);
@@ -485,7 +485,7 @@ impl Route {
     }
 
     /// Drops the detours that follow the vector's present path and that `may_go` picks, unless their flows need a fixed path.
-    fn drop_copies_of_vector(&mut self, node: &mut Node<'_>, may_go: impl Fn(&Path) -> bool) {
+    fn drop_copies_of_vector(&mut self, node: &mut View<'_>, may_go: impl Fn(&Path) -> bool) {
         let vector = &self.paths[&PathId::VECTOR].steps;
         let copies = self.detours().filter(|(_, path)| may_go(path) && is_same(&path.steps, vector));
         let needless: Vec<_> = copies

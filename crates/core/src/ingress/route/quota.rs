@@ -9,7 +9,7 @@
 
 use super::birth::FlowSizes;
 use super::{Path, Route, carried};
-use crate::node::Node;
+use crate::ingress::view::View;
 use crate::owner::room::{FULL, OVERFLOWING};
 use crate::wire::Hop;
 use crate::{ByPriority, Flow, PathId, Priority, Rate};
@@ -51,7 +51,7 @@ impl Route {
 
     /// What the route sends on the path. Short flows are metered badly, so their rates only share out the total that
     /// the route sends into the path's first link.
-    fn sent_on(&self, node: &mut Node<'_>, id: PathId, flows: &[Flow]) -> Rate {
+    fn sent_on(&self, node: &View<'_>, id: PathId, flows: &[Flow]) -> Rate {
         let first_link = |path: &Path| path.steps.first().map(|step| step.tunnel.link);
         let Some(link) = first_link(&self.paths[&id]) else { return 0.0 };
         let senders = node.senders(link);
@@ -63,7 +63,7 @@ impl Route {
     }
 
     /// Sets the path's quota by the reports that its probe has just brought.
-    pub(super) fn review_quota(&mut self, node: &mut Node<'_>, id: PathId, flows: &[Flow]) {
+    pub(super) fn review_quota(&mut self, node: &View<'_>, id: PathId, flows: &[Flow]) {
         let Some(Path { hops, quotas: old, .. }) = self.paths.get(&id) else { return };
         // A report may leave out a tunnel that is under half full, as it is between two bursts of calls.
         if self.calls.is_some() && hops.iter().all(|hop| hop.capacity == 0.0) {

@@ -11,9 +11,9 @@ use super::restart::may_stop;
 use super::{CONFIRMED_WITHIN, DOUBTED_AFTER, LONG, MOST_DETOURS, Path, Route, carried, narrowest, view};
 use crate::ingress::probes::{Probes, is_same, steps};
 use crate::ingress::steps::{URGENT, has_loss_price, links, nodes};
+use crate::ingress::view::View;
 use crate::link::{LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, is_longer, length};
-use crate::node::Node;
 use crate::owner::has_jumped;
 use crate::vector::{SETTLING, spans_last_resort};
 use crate::wire::{Hop, Purpose};
@@ -142,7 +142,7 @@ impl Route {
         self.second().is_some_and(|it| !it.is_sole && it.failed.is_none() && it.path.steps.iter().all(is_own))
     }
 
-    pub fn protected_flows(&self, node: &mut Node<'_>) -> Vec<Flow> {
+    pub fn protected_flows(&self, node: &View<'_>) -> Vec<Flow> {
         let mut flows = node.flows(self.dest);
         flows.retain(|flow| flow.protected);
         // The meter shows a move only after the flow's next packet.
@@ -155,7 +155,7 @@ impl Route {
     }
 
     /// Takes the path that carries the most of the protected `flows` to be the first, and returns it.
-    pub fn follow_protected(&mut self, node: &mut Node<'_>, flows: &[Flow]) -> Option<PathId> {
+    pub fn follow_protected(&mut self, node: &mut View<'_>, flows: &[Flow]) -> Option<PathId> {
         let loads = self.paths.keys().map(|&id| (id, carried(flows, id))).filter(|it| it.1 > 0.0);
         let busiest = loads.max_by(|a, b| a.1.total_cmp(&b.1)).map(|it| it.0);
         if let Some(second) = &mut self.second
@@ -199,7 +199,7 @@ impl Route {
     }
 
     /// Giving up a path is no change, so the hold never forbids it. A sound one stands by for the rest of the hold.
-    pub fn stop_repair(&mut self, node: &mut Node<'_>) {
+    pub fn stop_repair(&mut self, node: &mut View<'_>) {
         if let Some(second) = self.second.take().filter(|it| !it.is_sole && it.failed.is_none())
             && self.hold_left(node) > Span::ZERO
         {
@@ -214,19 +214,19 @@ impl Route {
     }
 
     /// Adds a standby path. Call it only at the instant of another change, of which this is then a part.
-    pub fn add_standby(&mut self, node: &mut Node<'_>, steps: Vec<Step>, next_id: &mut u16) {
+    pub fn add_standby(&mut self, node: &mut View<'_>, steps: Vec<Step>, next_id: &mut u16) {
         self.standby = Some((self.fresh_id(next_id), steps));
         self.publish(node);
     }
 
-    pub fn drop_standby(&mut self, node: &mut Node<'_>) {
+    pub fn drop_standby(&mut self, node: &mut View<'_>) {
         if self.standby.take().is_some() {
             self.publish(node);
         }
     }
 
     /// The path on which new flows start. It is empty if it is unknown.
-    pub fn newborn_path(&self, node: &Node<'_>) -> &[Step] {
+    pub fn newborn_path(&self, node: &View<'_>) -> &[Step] {
         let steps = self.paths.get(&self.newborn()).map_or(&[][..], |path| &path.steps);
         let link = steps.first().map(|step| step.tunnel.link);
         if self.newborn() != PathId::VECTOR || link == node.vector.table.next_hop(self.dest) {
@@ -237,7 +237,7 @@ impl Route {
     }
 
     /// Starts the copies on this path, if it is the standby or their originals' `first`. That is no change either.
-    pub fn start_repair(&mut self, node: &mut Node<'_>, path: Granted, first: &[Step], next_id: &mut u16) {
+    pub fn start_repair(&mut self, node: &mut View<'_>, path: Granted, first: &[Step], next_id: &mut u16) {
         let is_sole = is_same(&path.steps, first);
         if is_sole || self.standby().is_some_and(|it| is_same(it, &path.steps)) {
             self.standby = None;
@@ -248,12 +248,12 @@ impl Route {
     }
 
     /// Whether the destination is restarting, so that its tunnels come and go one by one.
-    pub fn is_restarting(&self, node: &Node<'_>) -> bool {
+    pub fn is_restarting(&self, node: &View<'_>) -> bool {
         let is_stopping = node.vector.record(self.dest).and_then(|it| it.roles).is_some_and(|it| it.stopping);
         is_stopping || self.is_waiting()
     }
 
-    pub fn probe_second(&self, node: &mut Node<'_>, probes: &mut Probes, is_routine: bool) {
+    pub fn probe_second(&self, node: &mut View<'_>, probes: &mut Probes, is_routine: bool) {
         if let Some(Second { id, path, .. }) = self.second() {
             let can_wait = is_routine && length(&path.steps).plain() <= LONG;
             let purpose = if can_wait { Purpose::Refresh } else { Purpose::Survey };
@@ -262,7 +262,7 @@ impl Route {
     }
 
     /// Takes the reports in a probe of path `id`, if that is the second.
-    pub(super) fn confirm_second(&mut self, node: &Node<'_>, id: PathId, sent: Time, hops: &[Hop]) {
+    pub(super) fn confirm_second(&mut self, node: &View<'_>, id: PathId, sent: Time, hops: &[Hop]) {
         let Some(second) = &mut self.second else { return };
         if second.id != id || sent < second.path.confirmed {
             return;
@@ -313,7 +313,7 @@ impl Route {
 
     /// Probes a second path that goes unconfirmed, and drops one that has failed and found no successor. Returns when to
     /// call it again.
-    pub fn check_second(&mut self, node: &mut Node<'_>, probes: &mut Probes) -> Time {
+    pub fn check_second(&mut self, node: &mut View<'_>, probes: &mut Probes) -> Time {
         loop {
             let (now, Some(second)) = (node.now, &mut self.second) else { return Time::NEVER };
             let is_doubted = second.path.doubted > second.path.confirmed;
@@ -333,7 +333,7 @@ impl Route {
 
     /// For how much longer a change of topology lets the two paths change in spite of the hold, and without starting one.
     /// The windows that other tunnels report do not count, since a burst of loss can open them.
-    pub fn repair_excused_for(&self, node: &Node<'_>) -> Span {
+    pub fn repair_excused_for(&self, node: &View<'_>) -> Span {
         let failed = self.second().filter(|it| it.failed.is_some());
         node.vector
             .window(node.now, self.dest)
@@ -342,7 +342,7 @@ impl Route {
 
     /// Updates the hold for a change of the two paths. Returns false if the hold forbids it. `is_mended` says that it
     /// takes a tunnel that has just come back.
-    pub fn begin_repair_change(&mut self, node: &mut Node<'_>, is_mended: bool) -> bool {
+    pub fn begin_repair_change(&mut self, node: &mut View<'_>, is_mended: bool) -> bool {
         if self.repair_excused_for(node) > Span::ZERO || self.is_changing(node.now) {
             true
         } else if is_mended {
@@ -356,7 +356,7 @@ impl Route {
     /// Puts the `flows`, which share a path, on the `first` and their copies on the `second`, as one change.
     pub fn change_repair(
         &mut self,
-        node: &mut Node<'_>,
+        node: &mut View<'_>,
         flows: &[Flow],
         [first, second]: [Granted; 2],
         next_id: &mut u16,

@@ -10,9 +10,9 @@ use super::{Path, Route, Second};
 use crate::ingress::faults::{Fault, kinds_of};
 use crate::ingress::probes::{Probes, steps};
 use crate::ingress::steps::{crosses, nodes};
+use crate::ingress::view::View;
 use crate::link::LAST_RESORT;
 use crate::map::{Step, Tunnel, length};
-use crate::node::Node;
 use crate::vector::Vector;
 use crate::vector::spans_last_resort;
 use crate::wire::{Hop, Purpose};
@@ -87,13 +87,13 @@ impl SavedPath {
         Some(Self { dark, ..Self::unused(&fault.steps)? })
     }
 
-    fn steps(&self, node: &Node<'_>) -> Vec<Step> {
+    fn steps(&self, node: &View<'_>) -> Vec<Step> {
         let first = (self.link, self.neighbour, node.vector.cost(self.link).0);
         let hop = |(link, to, cost)| Hop { cost: Metric(cost), ..Hop::dead(to, link) };
         steps(node.me(), &[first].into_iter().chain(self.onward.clone()).map(hop).collect::<Vec<_>>())
     }
 
-    fn fault(&self, node: &Node<'_>) -> Option<Fault> {
+    fn fault(&self, node: &View<'_>) -> Option<Fault> {
         let SavedFault { victims, suspects } = self.dark.clone()?;
         let kinds = kinds_of(victims.priorities, victims.services, victims.flows);
         let mut fault = Fault::new(node.now, self.steps(node), kinds.collect());
@@ -121,7 +121,7 @@ impl Route {
     }
 
     /// Takes a report that the restart of the destination or a sole relay explains, and says whether this is one.
-    pub(super) fn awaits_destination(&mut self, node: &Node<'_>, tunnel: Tunnel, hop: &Hop) -> bool {
+    pub(super) fn awaits_destination(&mut self, node: &View<'_>, tunnel: Tunnel, hop: &Hop) -> bool {
         if hop.cost.is_finite() {
             return false;
         }
@@ -156,7 +156,7 @@ impl Route {
 
     /// Drops the detours that wait for a relay, if a probe has just found the vector to lead round it. The metric cannot
     /// show that, as a way by a drained node is a last resort too. Says whether they bore flows.
-    pub(super) fn give_up_bypassed_relay(&mut self, node: &mut Node<'_>) -> bool {
+    pub(super) fn give_up_bypassed_relay(&mut self, node: &mut View<'_>) -> bool {
         let Some(relay) = self.absence.relay.filter(|_| self.is_waiting()) else { return false };
         let passes = |path: &Path| path.steps.iter().any(|step| step.to == relay);
         let (vector, waiting) = (&self.paths[&PathId::VECTOR], self.absence.paths.clone());
@@ -171,7 +171,7 @@ impl Route {
     }
 
     /// Probes the detours that await their destination, or gives them up. Returns when to call it again.
-    pub fn watch_absence(&mut self, node: &mut Node<'_>, probes: &mut Probes) -> Time {
+    pub fn watch_absence(&mut self, node: &mut View<'_>, probes: &mut Probes) -> Time {
         let Self { absence, paths, .. } = self;
         absence.paths.retain(|id| paths.contains_key(id));
         if absence.paths.is_empty() {
@@ -201,7 +201,7 @@ impl Route {
     }
 
     /// The paths that have flows or copies, and the dark ones.
-    pub fn save(&self, node: &mut Node<'_>) -> Vec<SavedPath> {
+    pub fn save(&self, node: &View<'_>) -> Vec<SavedPath> {
         let flows = node.flows(self.dest);
         let save = |(&id, path): (&PathId, &Path)| {
             Some(SavedPath {
@@ -219,7 +219,7 @@ impl Route {
     /// Puts flows back on the paths that they had in the last run. A path is taken only if its first neighbour has
     /// sent its table in this run, and it is no last resort that the vector avoids. The vector is not touched. If it has
     /// chosen another next hop this time, which may well be that of a detour, its flows keep their old path as a detour too.
-    pub fn resume(&mut self, node: &mut Node<'_>, saved: &[SavedPath], next_id: &mut u16) {
+    pub fn resume(&mut self, node: &mut View<'_>, saved: &[SavedPath], next_id: &mut u16) {
         let (now, mut joined) = (node.now, Vec::new());
         self.faults.known.extend(saved.iter().filter_map(|path| path.fault(node)));
         for path @ SavedPath { link, neighbour, flows, is_detour, is_second, dark, .. } in saved {
