@@ -15,6 +15,7 @@ for name in ["old", "new", "witness", "results"]:
     parser.add_argument(name)
 parser.add_argument("seed", type=int)
 parser.add_argument("--control", action="store_true")
+parser.add_argument("--sealed", action="store_true")
 arguments = parser.parse_args()
 if os.getpid() != 1:
     parser.error("run scripts/check-promises, which keeps this off the host's network")
@@ -23,7 +24,8 @@ try:
     os.chdir(arguments.results)
     print(f"The record goes to {arguments.results}.", flush=True)
     shell("mount -t tmpfs none /run")
-    play(Fleet(arguments.old, arguments.new, arguments.control), arguments.witness, arguments.seed)
+    fleet = Fleet(arguments.old, arguments.new, arguments.control, arguments.sealed)
+    play(fleet, arguments.witness, arguments.seed)
     sys.exit(report())
 except Exception:  # noqa: BLE001 (Python's own status for these is 1, which here means a broken promise.)
     traceback.print_exc()

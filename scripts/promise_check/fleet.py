@@ -13,8 +13,9 @@ from .workload import ACME, ACME_WEIGHT, BOLT, CLASSES, NEW_NETWORK, NODES, OWN,
 
 
 class Fleet:
-    def __init__(self, old: str, new: str, control: bool) -> None:
-        self.old, self.new, self.control = old, new, control
+    def __init__(self, old: str, new: str, control: bool, seals: bool) -> None:
+        self.old, self.new, self.control, self.seals = old, new, control, seals
+        self.is_sealed = False
         self.keys = {node: subprocess.check_output([old, "keygen", f"/run/{node}.key"], text=True) for node in NODES}
         subprocess.check_output([new, "keygen", "--signing", "/run/admin.key"])
         self.running: dict[str, tuple[subprocess.Popen[bytes], float]] = {}
@@ -26,6 +27,8 @@ class Fleet:
         lines = [f"networks = {[f'{network}.0/24' for network in (OWN, ACME, BOLT)]}"]
         if policy:
             lines += ["policy.key = '/run/admin.key'"]
+        if self.is_sealed:
+            lines += ["policy.format = 2", "policy.sealed = true"]
         lines += [f"[[site]]\nname = '{site}'" for site in "abcdef"]
         for node in NODES:
             lines += [
@@ -78,10 +81,22 @@ class Fleet:
 
     def ask(self, node: str, *words: str) -> Any:
         command = [self.new, *words, "--json", "--socket", f"/run/{node}.sock"]
-        answer = subprocess.run(command, capture_output=True, text=True, timeout=30, check=False)
+        answer = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
         if not answer.stdout:
             self.mishaps.append(f"{node} failed `{words[0]}`: {answer.stderr.strip()}")
         return json.loads(answer.stdout or "{}")
 
     def apply(self, node: str, *options: str) -> Any:
         return self.ask(node, "apply", "configs/fleet.policy", "--wait", "4", *options)
+
+    def seal(self, node: str) -> None:
+        """Turns sealing from end to end on, by the manual's steps."""
+        self.is_sealed = True
+        self.write()
+        if error := self.ask(node, "apply", "configs/fleet.policy").get("error"):
+            self.mishaps.append(f"the policy that seals failed: {error}")
+        for each in NODES:
+            self.ask(each, "reload")
+            metrics = subprocess.check_output([self.new, "metrics", "--socket", f"/run/{each}.sock"], text=True)
+            if "neap_end_to_end 1" not in metrics.splitlines():
+                self.mishaps.append(f"{each} does not seal")

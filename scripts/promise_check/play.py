@@ -127,6 +127,8 @@ def play(fleet: Fleet, witness_program: str, seed: int) -> None:
     # A refusal stays in the record and fails its check, but the rest of the run needs the policy.
     if not applied[0].get("applied"):
         fleet.apply("c3", "--force")
+    if fleet.seals:
+        fleet.seal("c3")
     sleep_until(zero + w.QUIET[1] - 5)
     xdp = {node: fleet.ask(node, "status").get("xdp") for node in w.XDP}
     start, end = (zero + moment for moment in w.BURSTS)
