@@ -314,6 +314,7 @@ fn a_tunnel_is_idle_only_if_it_is_quiet_both_ways_and_has_a_shorter_way_round() 
         Vec::from_iter(Advice::of_map(&fleet).idle.iter().map(|it| (it.from_id, it.to_id, it.way_round_ms)))
     };
     assert_eq!(idle(|_| {}), [(1, 3, 10.0)]);
+    assert_eq!(idle(|fleet| fleet.nodes[2].site = "x".into()), [(1, 3, 10.0)]);
     let needs: [fn(&mut FleetMap); 4] = [
         |fleet| fleet.tunnels[1].load_mbit = Some(0.1),
         |fleet| fleet.tunnels[1].load_mbit = None,

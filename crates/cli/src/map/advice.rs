@@ -57,16 +57,15 @@ impl Pair {
     }
 }
 
-/// The tunnels between sites that carry nothing now, and that no shortest path takes.
+/// The tunnels that carry nothing now, and that no shortest path takes.
 fn idle(map: &FleetMap) -> Vec<Pair> {
-    let site = |id| map.nodes.iter().find(|it| it.id == id).map(|it| &it.site);
     let ends = |it: &super::Tunnel| Some((it.from_id.min(it.to_id?), it.from_id.max(it.to_id?), it.key));
     let is_quiet = |it: &&super::Tunnel| it.load_mbit.is_some_and(|mbit| mbit < 0.001) && !it.drained;
     let others = BTreeSet::from_iter(map.tunnels.iter().filter(|it| !is_quiet(it)).filter_map(ends));
     let mut distances = Distances::new(map, &Drain::NOTHING);
     let idle = map.tunnels.iter().filter_map(|it| {
         let (from, to, _) = ends(it).filter(|ends| ends.0 == it.from_id && !others.contains(ends))?;
-        let delay_ms = it.delay_ms.filter(|&ms| ms > NOISE_MS && site(from) != site(to))?;
+        let delay_ms = it.delay_ms.filter(|&ms| ms > NOISE_MS)?;
         let way_round_ms = distances.ms(from, to);
         (way_round_ms < delay_ms - NOISE_MS).then(|| Pair::new(map, [from, to], delay_ms, way_round_ms))
     });
