@@ -1,5 +1,6 @@
 //! Sends uneven traffic along a chain of whole nodes in virtual time, for `scripts/count-instructions`, which passes it
 //! the nodes, the milliseconds, and the numbers of classes and tenants. It prints how many packets arrived.
+//! With `NEAP_SEALED=1` the nodes seal from end to end.
 
 #[allow(dead_code, unused_imports)]
 #[path = "../tests/node/network/mod.rs"]
