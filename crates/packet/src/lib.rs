@@ -60,7 +60,7 @@ pub use limit::RateLimit;
 pub use malformed::Malformed;
 pub use neap_header::{FlowLabel, FlowProtocol, Rule};
 pub use options::{Options, OptionsBuffer, Sequence, Stamp};
-pub use outgoing::{Outgoing, Output};
+pub use outgoing::{Outgoing, Output, Passing};
 pub use prefix_table::PrefixTable;
 pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessions, Window};
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};

@@ -23,8 +23,12 @@ pub struct Options<'a>(&'a [u8]);
 impl<'a> Options<'a> {
     pub const NONE: Self = Self(&[]);
 
+    #[inline]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
-        let whole: usize = Self(bytes).iter().map(|(_, value)| 1 + value.len()).sum();
+        let mut whole = 0;
+        while let Some(first) = bytes.get(whole) {
+            whole += 1 + usize::from(first & 0xf);
+        }
         if whole == bytes.len() && whole <= u8::MAX.into() { Ok(Self(bytes)) } else { Err(Malformed::Length) }
     }
 

@@ -1,7 +1,7 @@
 //! What the switch hands on: packets for a tunnel, and packets for the host.
 
 use neap_core::{LinkId, NodeId};
-use neap_header::WORD;
+use neap_header::{Fixed, WORD};
 use neap_sealing::SealingKey;
 
 use crate::fate::Fate;
@@ -53,6 +53,35 @@ impl Outgoing<'_> {
         packet.header.tenant.take_if(|_| neighbour == self.header.dest && !self.header.is_sealed);
         let kept = self.slots.len().checked_sub(packet.size().saturating_sub(limit).div_ceil(WORD))?;
         self.slots.waypoints().next().is_none().then_some(Self { slots: Slots::Empty(kept), ..packet })
+    }
+}
+
+/// Another node's packet that leaves as it came, but for the few bytes that the kernel's relay would change too.
+#[derive(Clone, Copy)]
+pub struct Passing<'a> {
+    /// The fixed part that it leaves with.
+    pub fixed: Fixed,
+    pub ingress: NodeId,
+    pub tenancy: Tenancy,
+    pub is_copy: bool,
+    pub(crate) sender: NodeId,
+    pub(crate) datagram: &'a [u8],
+}
+
+impl Passing<'_> {
+    #[inline]
+    pub fn size(&self) -> usize {
+        self.datagram.len()
+    }
+
+    /// Appends the datagram to `out`.
+    #[inline]
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(self.datagram);
+        let (datagram, trail_end) = (&mut out[start..], self.fixed.slot_offset());
+        datagram[..Fixed::SIZE].copy_from_slice(&self.fixed.bytes());
+        datagram[trail_end - WORD..trail_end].copy_from_slice(&self.sender.0.to_be_bytes());
     }
 }
 

@@ -20,7 +20,7 @@ use neap_core::{LinkId, NodeId, Span, Time};
 
 use crate::border::Border;
 use crate::fate::Fate;
-use crate::header::DataPacket;
+use crate::header::{DataPacket, ShortTag};
 use crate::limit::RateLimit;
 use crate::outgoing::{Outgoing, Output};
 use crate::traffic::{Recorder, Traffic};
@@ -70,8 +70,13 @@ impl Switch {
         datagram: &'a mut [u8],
     ) -> Result<(NodeId, DataPacket<'a>), Fate> {
         let packet = DataPacket::parse(datagram).map_err(|_| Fate::Malformed)?;
-        let port = view.table.port(link).filter(|port| packet.header.tag == port.inbound.into());
-        Ok((port.ok_or(Fate::Stale)?.neighbour, packet))
+        Ok((Self::sender(view, link, packet.header.tag).ok_or(Fate::Stale)?, packet))
+    }
+
+    /// The neighbour that has sent a packet with this tag, if that is of the link's present epoch.
+    #[inline]
+    pub fn sender(view: View<'_>, link: LinkId, tag: ShortTag) -> Option<NodeId> {
+        view.table.port(link).filter(|port| tag == port.inbound.into()).map(|port| port.neighbour)
     }
 
     /// Relays or delivers a packet that was admitted.

@@ -1,16 +1,19 @@
 //! Passes a packet on by its header alone. Only an unsealed one whose TTL may have run out is looked into.
 
-use neap_core::{LinkId, NodeId, Time};
-use neap_header::LARGE_TTL;
+use std::num::NonZeroU16;
+
+use neap_core::{LinkId, NodeId, Priority, Time};
 use neap_header::step::{self, Refusal, Transit};
+use neap_header::{EMPTY_SLOT, Fixed, LARGE_TTL, TEST_LABEL};
 
 use super::Switch;
 use super::hop::Hop;
 use crate::fate::Fate;
-use crate::header::{DataPacket, Header};
+use crate::header::{DataPacket, Header, ShortTag};
 use crate::icmp;
 use crate::ip::IpPacket;
-use crate::outgoing::{Outgoing, Output};
+use crate::options::Options;
+use crate::outgoing::{Outgoing, Output, Passing};
 use crate::view::View;
 
 /// The TTL at the ingress. A large one is only in the packet itself, and if that is sealed only the trail's length limits it.
@@ -24,6 +27,60 @@ fn whole_ttl(packet: &mut DataPacket<'_>) -> u8 {
 }
 
 impl Switch {
+    /// Relays a datagram from this link without taking its header apart, which is much quicker. That works for nearly all: those
+    /// that keep to their slots. `send` gives the packet's size on the next link, unless it cannot take the packet as it is.
+    /// Where this gives nothing it has done nothing, and the packet must be [admitted](Self::admit).
+    #[inline]
+    pub fn pass(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        (from, datagram): (LinkId, &[u8]),
+        send: impl FnOnce(LinkId, &Passing<'_>) -> Option<usize>,
+    ) -> Option<()> {
+        let fixed = Fixed::read(*datagram.first_chunk()?)
+            .filter(|it| it.dest() != view.table.me().0 && view.table.transit())?;
+        let sender = Self::sender(view, from, ShortTag(fixed.tag()))?;
+        let (head, rest) = datagram.split_at_checked(fixed.options_offset())?;
+        let options = match fixed.has_options() {
+            true => Options::parse(rest.get(1..1 + usize::from(*rest.first()?))?).ok()?,
+            false => Options::NONE,
+        };
+        let (trail, ahead) = head[Fixed::SIZE..].as_chunks().0.split_at(usize::from(fixed.visited()) - 1);
+        let waypoint = Some(u16::from_be_bytes(*ahead.first()?)).filter(|&it| it != EMPTY_SLOT);
+        let transit = Transit {
+            dest: fixed.dest(),
+            waypoint,
+            rule: fixed.rule(),
+            is_copy_or_test: options.is_copy() || options.is_test() || fixed.label() == TEST_LABEL,
+            visited: fixed.visited().into(),
+            ttl: fixed.ttl(),
+            is_on_trail: |neighbour: u16| {
+                neighbour == sender.0 || trail.iter().any(|&it| it == neighbour.to_be_bytes())
+            },
+        };
+        let hop = step::relay(view.table, transit).ok().filter(|hop| hop.on_detour == waypoint.is_some())?;
+        let tenant = ahead
+            .last()
+            .filter(|_| fixed.has_tenant())
+            .and_then(|&it| NonZeroU16::new(u16::from_be_bytes(it)));
+        let packet = Passing {
+            fixed: fixed.relayed(ShortTag::from(hop.port).0)?,
+            ingress: trail.first().map_or(sender, |&id| NodeId(u16::from_be_bytes(id))),
+            tenancy: self.recorder.tenancy(tenant),
+            is_copy: options.is_copy(),
+            sender,
+            datagram,
+        };
+        let size = send(LinkId(hop.link), &packet)?;
+        if hop.on_detour {
+            self.recorder.count_detour(true);
+        }
+        let rank = (Priority::from_bits(fixed.priority()), packet.is_copy);
+        self.recorder.count_sender(now, LinkId(hop.link), packet.ingress, NodeId(fixed.dest()), rank, size);
+        Some(())
+    }
+
     #[inline(always)]
     pub(super) fn relay(
         &mut self,

@@ -19,6 +19,13 @@ use crate::protection::Carried;
 use crate::view::View;
 use crate::{icmp, sealed};
 
+#[cold]
+fn is_letter(datagram: &mut [u8]) -> bool {
+    let Ok(packet) = DataPacket::parse(datagram) else { return false };
+    let carrier = IpPacket::parse(packet.inner).ok().filter(|it| Carried::is_in(&packet.header, it));
+    carrier.is_some_and(|it| matches!(Carried::read(&it), Some((Carried::Letter, _))))
+}
+
 impl Switch {
     /// Whether a datagram from a tunnel must be [opened](Self::open) before anything else is done with it.
     #[inline]
@@ -32,13 +39,12 @@ impl Switch {
     /// One that was never sealed passes only if it belongs to a handshake.
     pub fn open<'a>(view: View<'_>, sender: NodeId, datagram: &'a mut [u8]) -> Result<&'a mut [u8], Fate> {
         let keys = view.keys.ok_or(Fate::Unopened)?;
-        let packet = DataPacket::parse(datagram).map_err(|_| Fate::Malformed)?;
-        let ingress = packet.ingress(sender);
-        if !packet.header.is_sealed {
-            let inner = IpPacket::parse(packet.inner).ok().filter(|it| Carried::is_in(&packet.header, it));
-            let is_letter = inner.is_some_and(|it| matches!(Carried::read(&it), Some((Carried::Letter, _))));
-            return if is_letter { Ok(datagram) } else { Err(Fate::Unsealed) };
+        let fixed = datagram.first_chunk().copied().and_then(Fixed::read).ok_or(Fate::Malformed)?;
+        if !fixed.is_sealed() {
+            return if is_letter(datagram) { Ok(datagram) } else { Err(Fate::Unsealed) };
         }
+        let first_on_trail = datagram[Fixed::SIZE..].first_chunk().filter(|_| fixed.visited() > 1);
+        let ingress = first_on_trail.map_or(sender, |&id| NodeId(u16::from_be_bytes(id)));
         let opened =
             sealed::open(datagram, |bound, packet, trailer| keys.open(ingress, bound, packet, trailer));
         opened.ok_or(Fate::Malformed)?.map_err(|why| match why {

@@ -59,12 +59,28 @@ pub fn carrier(message: &[u8]) -> Vec<u8> {
 }
 
 /// Gives the node a datagram from this link, as the forwarding plane does.
+///
+/// # Panics
+/// If the quick way of relaying takes the packet, and does not send just what the general way sends.
 pub fn take(switch: &mut Switch, view: View<'_>, link: LinkId, datagram: &mut [u8], seen: &mut Seen) -> Fate {
+    let mut passed = None;
+    switch.pass(Time(0), view, (link, datagram), |link, packet| {
+        let mut datagram = Vec::new();
+        packet.encode(&mut datagram);
+        passed = Some((Some(link), datagram));
+        None
+    });
     let taken = Switch::admit(view, link, datagram).map(|(sender, _)| sender).and_then(|sender| {
         let datagram =
             if Switch::must_open(view, datagram) { Switch::open(view, sender, datagram)? } else { datagram };
         Ok(switch.transit(Time(0), view, sender, DataPacket::parse(datagram).unwrap(), seen))
     });
+    if let Some((link, mut passed)) = passed {
+        let (general_link, mut general) = seen.0[0].clone();
+        // The general way also rewrites the values that have no meaning.
+        let [passed, general] = [&mut passed, &mut general].map(|it| DataPacket::parse(it).unwrap());
+        assert_eq!((taken, link, passed), (Ok(Fate::Relayed), general_link, general));
+    }
     taken.unwrap_or_else(|fate| fate)
 }
 

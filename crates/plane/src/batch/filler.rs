@@ -5,9 +5,10 @@ mod wait;
 
 use std::sync::Arc;
 
-use neap_core::{LinkId, NodeId, Time, UNHINDERED};
+use neap_core::{LinkId, NodeId, Priority, Time, UNHINDERED};
 use neap_packet::{
-    DataPacket, Fate, IpPacket, Offer, Outgoing, Output, Switch, is_routable, legacy, offload, pieces,
+    DataPacket, Fate, IpPacket, Offer, Outgoing, Output, Passing, Switch, is_routable, legacy, offload,
+    pieces,
 };
 
 use super::Batch;
@@ -17,6 +18,12 @@ use crate::plane::Plane;
 use crate::snapshot::Snapshot;
 use crate::totals::bump;
 use crate::tunnel::Tunnel;
+
+/// Only a route with an MTU above the device's gives packets that are too long, and their loss is not the tunnel's.
+#[inline]
+fn can_carry(tunnel: &Tunnel, size: usize) -> bool {
+    tunnel.far_end.is_some() && size <= pieces::LONGEST
+}
 
 impl Batch {
     /// Routes what `take` hands over, which was `read` at that time. Says how many packets that was.
@@ -131,6 +138,53 @@ impl Filler<'_> {
         }
     }
 
+    /// As [`Output::send`], but it takes only a packet that the tunnel can carry as it is.
+    #[inline]
+    fn pass(&mut self, link: LinkId, packet: &Passing<'_>) -> Option<usize> {
+        let (&Passing { fixed, ingress, tenancy, is_copy, .. }, size) = (packet, packet.size());
+        let port = self.snapshot.table.port(link).filter(|port| !legacy::is_needed(port))?;
+        let tunnel = self.snapshot.tunnels.get(link).filter(|tunnel| can_carry(tunnel, size))?;
+        if tunnel.exceeded_limit(size, fixed.is_sealed()).is_some() {
+            return None;
+        }
+        let mut offer =
+            Offer::new(ingress, Priority::from_bits(fixed.priority()), size, fixed.flow()).of(tenancy);
+        offer.is_copy = is_copy;
+        let payload = Payload::new(fixed.is_sealed(), NodeId(fixed.dest()), Some(port));
+        Some(self.enqueue(tunnel, (size, fixed.tos(), Some(payload)), offer, |out| packet.encode(out)))
+    }
+
+    /// Has `write` put a datagram of this size and TOS into the outbox, or where it waits for the tunnel's pace. Without a
+    /// `payload` it is for a neighbour of version 0.4.1. Gives its size on the tunnel.
+    #[inline(always)]
+    fn enqueue(
+        &mut self,
+        tunnel: &Tunnel,
+        (size, tos, payload): (usize, u8, Option<Payload>),
+        offer: Offer,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let (Batch { offers, held, outbox, .. }, table) = (&mut *self.batch, &self.snapshot.table);
+        let pace = table.pace(tunnel.link);
+        let is_held = pace.is_some_and(|pace| pace < UNHINDERED);
+        if is_held {
+            write(held.add());
+        } else if let Some(payload) = payload {
+            outbox.push(tunnel, size, tos, payload, write);
+        } else {
+            let mut datagram = Vec::with_capacity(size);
+            write(&mut datagram);
+            outbox.push_written(table, tunnel, &mut datagram);
+        }
+        if !is_held && offer.is_copy {
+            bump(&tunnel.meter.unqueued_copy_bytes, size + tunnel.overhead());
+        }
+        if pace.is_some() {
+            offers.push((tunnel.link, offer, is_held));
+        }
+        size + tunnel.overhead()
+    }
+
     /// Whether the host has routed one of our own sealed datagrams into the overlay.
     fn is_our_tunnels(&self, packet: &mut [u8]) -> bool {
         let Ok(packet) = IpPacket::parse(packet) else { return false };
@@ -148,9 +202,7 @@ impl Filler<'_> {
 impl Output for Filler<'_> {
     fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize {
         let size = packet.size();
-        // Only a route with an MTU above the device's gives longer packets, and their loss is not the tunnel's.
-        let can_carry = |tunnel: &&Tunnel| tunnel.far_end.is_some() && size <= pieces::LONGEST;
-        let Some(tunnel) = self.snapshot.tunnels.get(link).filter(can_carry) else {
+        let Some(tunnel) = self.snapshot.tunnels.get(link).filter(|tunnel| can_carry(tunnel, size)) else {
             bump(&self.plane.totals.send_drops, 1);
             return size;
         };
@@ -165,28 +217,11 @@ impl Output for Filler<'_> {
         {
             return self.send(link, &squeezed);
         }
-        let (Batch { offers, held, outbox, .. }, table) = (&mut *self.batch, &self.snapshot.table);
-        let pace = table.pace(link);
-        let is_held = pace.is_some_and(|pace| pace < UNHINDERED);
-        if is_held {
-            packet.encode(held.add());
-        } else if is_old {
-            let mut datagram = Vec::with_capacity(size);
-            packet.encode(&mut datagram);
-            outbox.push_written(table, tunnel, &mut datagram);
-        } else {
-            let payload = Payload::new(packet.header.is_sealed, packet.header.dest, port);
-            outbox.push(tunnel, size, packet.header.tos, payload, |out| packet.encode(out));
-        }
-        if !is_held && packet.header.options.is_copy() {
-            bump(&tunnel.meter.unqueued_copy_bytes, size + tunnel.overhead());
-        }
-        if pace.is_some() {
-            let mut offer = Offer::new(packet.ingress, packet.header.priority, size, packet.header.flow);
-            offer.is_copy = packet.header.options.is_copy();
-            offers.push((link, offer.of(packet.tenancy), is_held));
-        }
-        size + tunnel.overhead()
+        let Outgoing { header, ingress, tenancy, .. } = packet;
+        let mut offer = Offer::new(*ingress, header.priority, size, header.flow).of(*tenancy);
+        offer.is_copy = header.options.is_copy();
+        let payload = Some(Payload::new(header.is_sealed, header.dest, port)).filter(|_| !is_old);
+        self.enqueue(tunnel, (size, header.tos, payload), offer, |out| packet.encode(out))
     }
 
     fn deliver(&mut self, packet: &IpPacket<'_>) {

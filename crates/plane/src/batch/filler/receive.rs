@@ -2,8 +2,11 @@
 
 use neap_core::wire::Padding;
 use neap_core::{LinkId, MAX_CONTROL_PACKET, NodeId, Time, is_control};
+use neap_header::Fixed;
 use neap_packet::path::Path;
-use neap_packet::{DataPacket, Fate, STALE_AFTER, Switch, bundle, ecn, kind, legacy, pieces, sizing};
+use neap_packet::{
+    DataPacket, Fate, STALE_AFTER, ShortTag, Switch, bundle, ecn, kind, legacy, pieces, sizing,
+};
 use neap_tunnel::{self as secure, Handshake, Refused};
 
 use super::Filler;
@@ -26,6 +29,11 @@ struct Origin<'a> {
     /// What the kernel had relayed from a built-in tunnel before this message, if it is of control.
     relayed: Option<[u64; 2]>,
     at: Time,
+}
+
+#[inline]
+fn tag_of(datagram: &[u8]) -> Option<ShortTag> {
+    Fixed::read(*datagram.first_chunk()?).map(|it| ShortTag(it.tag()))
 }
 
 impl Filler<'_> {
@@ -191,9 +199,9 @@ impl Filler<'_> {
             return self.take_data(origin, &mut translated, switch);
         }
         if !ecn::decapsulate(origin.tos, datagram) {
-            self.count(
-                Switch::admit(self.snapshot.view(), origin.link, datagram).err().unwrap_or(Fate::Congested),
-            );
+            let sender =
+                tag_of(datagram).and_then(|tag| Switch::sender(self.snapshot.view(), origin.link, tag));
+            self.count(if sender.is_some() { Fate::Congested } else { Fate::Stale });
             return false;
         }
         let view = self.snapshot.view();
@@ -204,11 +212,15 @@ impl Filler<'_> {
             },
             false => datagram,
         };
-        if self.plane.waiting.may_be_ahead(self.snapshot)
-            && let Ok((sender, packet)) = Switch::admit(view, origin.link, datagram)
-            && !packet.header.options.is_copy()
-            && self.queues_behind(Source::Tunnel(sender), datagram, switch)
+        if self.plane.waiting.may_be_ahead(self.snapshot) && self.takes_in_turn(origin, datagram, switch) {
+            return true;
+        }
+        if self.snapshot.awaited.held.is_empty()
+            && switch
+                .pass(origin.at, view, (origin.link, datagram), |link, packet| self.pass(link, packet))
+                .is_some()
         {
+            self.count(Fate::Relayed);
             return true;
         }
         let admitted = Switch::admit(view, origin.link, datagram);
@@ -224,6 +236,15 @@ impl Filler<'_> {
         false
     }
 
+    /// Has a packet wait that would overtake others, and says whether it does.
+    #[cold]
+    fn takes_in_turn(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
+        let Ok((sender, packet)) = Switch::admit(self.snapshot.view(), origin.link, datagram) else {
+            return false;
+        };
+        !packet.header.options.is_copy() && self.queues_behind(Source::Tunnel(sender), datagram, switch)
+    }
+
     /// Opens a packet for this node. If that is not for now, it deals with the packet, and fails with whether that counts as
     /// having crossed the link. An altered one does, since any relay may have done it.
     #[inline(never)]
@@ -234,16 +255,14 @@ impl Filler<'_> {
         switch: &mut Switch,
     ) -> Result<&'a mut [u8], bool> {
         let view = self.snapshot.view();
-        let (sender, is_of_epoch) = match Switch::admit(view, origin.link, datagram) {
-            Ok((sender, _)) => (Ok(sender), true),
-            Err(fate) => (self.late_sender(origin, datagram).ok_or(fate), false),
-        };
-        if sender == Err(Fate::Stale) && self.takes_early(origin, datagram, switch) {
+        let present = tag_of(datagram).and_then(|tag| Switch::sender(view, origin.link, tag));
+        let sender = present.or_else(|| self.late_sender(origin, datagram));
+        if sender.is_none() && self.takes_early(origin, datagram, switch) {
             return Err(true);
         }
-        sender.and_then(|sender| Switch::open(view, sender, datagram)).map_err(|fate| {
+        sender.ok_or(Fate::Stale).and_then(|sender| Switch::open(view, sender, datagram)).map_err(|fate| {
             self.count(fate);
-            is_of_epoch
+            present.is_some()
         })
     }
 
@@ -272,9 +291,8 @@ impl Filler<'_> {
     }
 
     #[cold]
-    fn late_sender(&self, origin: &Origin<'_>, datagram: &mut [u8]) -> Option<NodeId> {
-        let tag = DataPacket::parse(datagram).ok()?.header.tag;
-        self.snapshot.awaited.sender_before_goodbye(origin.link, tag, origin.at)
+    fn late_sender(&self, origin: &Origin<'_>, datagram: &[u8]) -> Option<NodeId> {
+        self.snapshot.awaited.sender_before_goodbye(origin.link, tag_of(datagram)?, origin.at)
     }
 
     /// A neighbour sends what it has held for a restart as soon as it has a new epoch, which is before we have it. Such
