@@ -515,6 +515,18 @@ fn sealing_goes_into_the_policy_and_the_files_and_ends_only_by_the_operators_wor
 }
 
 #[test]
+fn a_new_fleet_seals_if_it_can_and_one_that_exists_only_when_it_is_told_to() {
+    let (pair, first) = (keyed_pair(""), keyed_pair("format = 1"));
+    assert!(Desk::new().policy(&pair).sealed);
+    assert!(!Desk::new().policy(&format!("{pair}[[node]]\nname = 'n3'\n")).sealed);
+    for before in [first, pair.replace("[policy]\nkey = 'a'", "")] {
+        let desk = Desk::new();
+        desk.write(&before).unwrap();
+        assert!(!desk.policy(&keyed_pair("format = 2")).sealed);
+    }
+}
+
+#[test]
 fn an_inventory_or_a_file_that_could_not_seal_is_refused_with_the_remedy() {
     let sealed = keyed_pair("sealed = true");
     for (inventory, words) in [

@@ -61,7 +61,9 @@ impl Source<'_> {
         let Classes { class, tenant } = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
         let tenants = self.tenants(&tenant)?;
         self.classes(&class, Some(&tenants))?;
-        let signing = inventory.policy.as_ref().map(|it| self.signing(it, ids, last)).transpose()?;
+        let all_have_keys = inventory.node.iter().all(|it| it.public_key.is_some() || it.revoked);
+        let signing =
+            inventory.policy.as_ref().map(|it| self.signing(it, all_have_keys, ids, last)).transpose()?;
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
         let has_directory = signing.as_ref().is_some_and(|it| it.format == Format::Directory);
         let mut members = self.members(&inventory, has_directory, ids)?;

@@ -44,17 +44,19 @@ impl Source<'_> {
     pub(super) fn signing(
         &self,
         raw: &RawPolicy,
+        all_have_keys: bool,
         ids: &mut Ids,
         policy: Option<&Policy>,
     ) -> Result<Signing, Error> {
         // A fleet that exists may have nodes that cannot read the second format, so it has to ask for that.
-        let usual =
-            if ids.is_of_a_new_fleet() && !raw.follows_another() { Format::Directory } else { Format::First };
+        let is_new = ids.is_of_a_new_fleet() && !raw.follows_another();
+        let usual = if is_new { Format::Directory } else { Format::First };
         let format = raw.format.or(policy.map(|it| it.format)).or(ids.policy_format).unwrap_or(usual);
         ids.policy_format = Some(format).filter(|&it| it != Format::First);
         // Only a word of the operator's ends sealing, and never the loss of a line or a file.
-        let was_sealed = policy.map_or(ids.sealed, |it| it.sealed);
-        ids.sealed = raw.sealed.as_ref().map_or(was_sealed, |it| *it.get_ref());
+        let can_begin = is_new && all_have_keys && format == Format::Directory;
+        let usually = policy.map_or(ids.sealed || can_begin, |it| it.sealed);
+        ids.sealed = raw.sealed.as_ref().map_or(usually, |it| *it.get_ref());
         if ids.sealed && format == Format::First {
             let remedy = "under [policy], set format = 2 or sealed = false";
             let place = raw.sealed.as_ref().map(|it| it.span().start);
