@@ -1,25 +1,30 @@
-//! Other paths for a message that gets no answer, in case a relay on the usual one is dropping or altering it.
+//! Other paths for a message that gets no answer, in case a relay or a tunnel on the usual one is dropping or altering it.
 
 use super::Router;
-use crate::map::RECENT_MAP;
+use crate::map::{RECENT_MAP, Step};
 use crate::{LinkId, Metric, NoTraffic, NodeId, Time};
 
-/// More than any delay, and less than a last resort.
-const AVOIDED: Metric = Metric(1_000_000);
+/// More than most delays, and far less than a last resort.
+const AVOIDED: Metric = Metric(300_000);
 
 impl Router {
-    /// The links of a path round the relays of the shortest one, by the map. An even `turn` avoids as many of them as it can,
-    /// and each odd one avoids the next of them alone. Gives nothing if the map has no other path.
-    pub fn bypass(&mut self, now: Time, dest: NodeId, turn: usize) -> Option<Vec<LinkId>> {
+    /// The links of up to `count` paths by the map, beside the shortest. Each avoids the relays and tunnels of those before it,
+    /// and the more so the more of them have had one. So any that can be avoided soon is.
+    pub fn bypasses(&mut self, now: Time, dest: NodeId, count: usize) -> Vec<Vec<LinkId>> {
         let (traffic, mut parts) = self.traffic(now, &NoTraffic);
         let graph = traffic.ingress.cx.graph(&parts.ingress(), RECENT_MAP);
-        let usual = graph.shortest(dest, Metric::INFINITE, |step| Some(step.cost))?;
-        let relays = Vec::from_iter(usual.split_last()?.1.iter().map(|step| step.to));
-        let one = (turn / 2).checked_rem(relays.len())?;
-        let avoided = if turn.is_multiple_of(2) { &relays[..] } else { &relays[one..=one] };
-        let path = graph.shortest(dest, Metric::INFINITE, |step| {
-            Some(if avoided.contains(&step.to) { step.cost + AVOIDED } else { step.cost })
-        })?;
-        Some(Vec::from_iter(path.iter().map(|step| step.tunnel.link)))
+        let (mut taken, mut paths) = (Vec::<Step>::new(), Vec::new());
+        for _ in 0..=count {
+            let cost = |step: &Step| {
+                let shared =
+                    taken.iter().filter(|it| it.to == step.to && (it.to != dest || it.tunnel == step.tunnel));
+                Some(shared.fold(step.cost, |cost, _| cost + AVOIDED))
+            };
+            let Some(path) = graph.shortest(dest, Metric::INFINITE, cost) else { break };
+            let links = Vec::from_iter(path.iter().map(|step| step.tunnel.link));
+            paths.extend((!paths.contains(&links)).then_some(links));
+            taken.extend(path);
+        }
+        paths.into_iter().skip(1).collect()
     }
 }

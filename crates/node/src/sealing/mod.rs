@@ -5,11 +5,11 @@
 mod needs;
 mod trust;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use neap_api::control::sealing::{SealingCounters, SealingStatus, Session};
-use neap_core::{NodeId, Span, Time};
+use neap_core::{LinkId, NodeId, Priority, Span, Time};
 use neap_packet::{RateLimit, STALE_AFTER};
 use neap_sealing::{Bequest, Done, Exchange, Keyring, Letter, Need, Outgoing, Summary, Trust};
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,9 @@ use crate::context::Context;
 use crate::interface::Output;
 use crate::key_work::{KeyWork, Work};
 
-/// From this attempt on, a handshake's messages also take a path round the usual relays.
+/// From this attempt on, a handshake's messages also take as many other paths as its number, up to the most.
 const BYPASS_FROM: u8 = 2;
+const MOST_BYPASSES: u8 = 6;
 
 /// This part's share of a [`Handover`](crate::restart::Handover).
 #[derive(Default, Serialize, Deserialize)]
@@ -41,8 +42,23 @@ pub struct Sealing {
     seed: u64,
     /// The messages whose node has no route yet, each with the time at which it is given up.
     unrouted: VecDeque<(Time, Outgoing)>,
-    /// Each bypass takes two searches of the map, and an overload makes all handshakes late at once.
-    bypasses: RateLimit,
+    /// Each bypass takes a search of the map, and an overload makes all handshakes late at once.
+    searches: RateLimit,
+}
+
+/// The vector's path, which has no links, is always among them. So is that of new flows, as the vector's may be dark.
+fn paths(
+    cx: &mut Context,
+    now: Time,
+    dest: NodeId,
+    attempt: u8,
+    searches: &mut RateLimit,
+) -> BTreeSet<Vec<LinkId>> {
+    let detour = cx.router.table().detours(dest).map(|it| it.path(it.newborn(Priority::High)).1.to_vec());
+    let wanted = if attempt < BYPASS_FROM { 0 } else { attempt.min(MOST_BYPASSES) };
+    let count = (0..wanted).take_while(|_| searches.allow(now)).count();
+    let bypasses = if count > 0 { cx.router.bypasses(now, dest, count) } else { Vec::new() };
+    bypasses.into_iter().chain(detour).chain([Vec::new()]).collect()
 }
 
 impl Sealing {
@@ -55,7 +71,7 @@ impl Sealing {
             life: Span::ZERO,
             seed,
             unrouted: VecDeque::new(),
-            bypasses: RateLimit::new(20, Span::millis(10)),
+            searches: RateLimit::new(50, Span::millis(5)),
         };
         let is_restart = handover.is_some();
         let SealingHandover { strict_from_us, sessions } = handover.unwrap_or_default();
@@ -133,16 +149,18 @@ impl Sealing {
     pub fn send(&mut self, cx: &mut Context, now: Time) {
         let Some(exchange) = &mut self.exchange else { return };
         self.unrouted.extend(exchange.take_outgoing().into_iter().map(|it| (now + STALE_AFTER, it)));
-        let mut letters = Vec::new();
-        self.unrouted.retain_mut(|(until, Outgoing { dest, attempt, bytes })| {
-            let (dest, is_routed) = (*dest, cx.routed.contains(dest));
+        if self.unrouted.is_empty() {
+            return;
+        }
+        let (awaited, mut letters) = (cx.plane.snapshot.load().awaited.clone(), Vec::new());
+        self.unrouted.retain(|&(until, Outgoing { dest, attempt, ref bytes })| {
+            // In a restart, a message waits for a good route as packets do.
+            let is_routed = cx.routed.contains(&dest) && !awaited.held.contains(&dest);
             if is_routed {
-                let turn = attempt.checked_sub(BYPASS_FROM).filter(|_| self.bypasses.allow(now));
-                let bypass = turn.and_then(|turn| cx.router.bypass(now, dest, turn.into()));
-                letters.extend(bypass.map(|links| Letter { dest, links, bytes: bytes.clone() }));
-                letters.push(Letter { dest, links: Vec::new(), bytes: std::mem::take(bytes) });
+                let paths = paths(cx, now, dest, attempt, &mut self.searches);
+                letters.extend(paths.into_iter().map(|links| Letter { dest, links, bytes: bytes.clone() }));
             }
-            !is_routed && now < *until
+            !is_routed && now < until
         });
         if !letters.is_empty() {
             exchange.send(letters);

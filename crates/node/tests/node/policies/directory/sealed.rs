@@ -214,6 +214,18 @@ fn a_relay_that_alters_packets_is_left_even_if_it_spoils_the_first_handshake() {
 }
 
 #[test]
+fn a_first_handshake_finds_the_one_path_of_five_on_which_no_relay_drops_it() {
+    let tunnels = Vec::from_iter((3..=7).flat_map(|relay| [(1, relay, relay as u64), (relay, 2, 10)]));
+    let mut sealed = Sealed::new(7, &tunnels, "sealed = true").start(7);
+    for (relay, end) in (3..7).flat_map(|relay| [(relay, 1), (relay, 2)]) {
+        sealed.fleet.network.wire(relay, end).drop_if(|it| DataPacket::parse(&mut it.bytes.clone()).is_ok());
+    }
+    sealed.stream(1, 2);
+    sealed.fleet.network.run_for(Span::secs(3));
+    assert_eq!([1, 2].map(|node| sealed.status(node).sessions), [1, 1]);
+}
+
+#[test]
 fn what_a_relay_replays_is_not_delivered_whatever_has_become_of_the_egress() {
     let fates: [fn(&mut Fleet); 4] = [
         |_| {},
