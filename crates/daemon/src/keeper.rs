@@ -73,9 +73,12 @@ impl Inheritance {
     fn read([handover, connections]: [io::Result<OwnedFd>; 2]) -> io::Result<Self> {
         let read = |file: OwnedFd| {
             let (mut file, mut bytes) = (File::from(file), Vec::new());
-            file.rewind().and_then(|()| file.read_to_end(&mut bytes)).map(|_| bytes)
+            file.rewind().and_then(|()| file.read_to_end(&mut bytes)).map(|_| (file, bytes))
         };
-        Ok(Self { handover: read(handover?)?.into(), connections: read(connections?)? })
+        // A second reader of the handover would use the same keys and nonces.
+        let (file, handover) = read(handover?)?;
+        file.set_len(0)?;
+        Ok(Self { handover: handover.into(), connections: read(connections?)?.1 })
     }
 }
 

@@ -94,7 +94,7 @@ impl Exchange {
         }
     }
 
-    /// Leaves the opening keys to the next run. This one opens nothing from now on.
+    /// Leaves the sessions to the next run. This one can use none of them from now on.
     pub fn bequeath(&self) -> Bequest {
         let sessions = self.peers.iter().flat_map(|(&node, (peer, ..))| peer.sessions.bequeath(node));
         Bequest { run: self.shared.run, sessions: sessions.collect() }

@@ -44,14 +44,23 @@ fn schedule(cipher: Cipher, secret: &Secret) -> KeySchedule {
 /// Any number of threads may seal with it at once.
 pub struct SealingKey {
     pub(crate) session: SessionId,
+    /// It is kept only to be handed over.
+    pub(crate) secret: Secret,
     /// The nonce has all its bits. So a key that outran the trailer's would make useless packets, but repeat no nonce.
     next_counter: AtomicU64,
     schedule: KeySchedule,
 }
 
 impl SealingKey {
-    pub(crate) fn new(session: SessionId, cipher: Cipher, secret: &Secret) -> Self {
-        Self { session, next_counter: 0.into(), schedule: schedule(cipher, secret) }
+    pub(crate) fn new(session: SessionId, cipher: Cipher, secret: Secret, first_counter: u64) -> Self {
+        Self { session, next_counter: first_counter.into(), schedule: schedule(cipher, &secret), secret }
+    }
+
+    /// Gives the counter from which a successor may seal. A thread that still seals here gets counters that no trailer can
+    /// name, in a range that follows from that one. So no two runs have any in common. A key that is worn is not handed on.
+    pub(crate) fn close(&self) -> Option<u64> {
+        let apart = |next: u64| (next < WORN).then_some(1 << 63 | next << 32);
+        self.next_counter.fetch_update(Relaxed, Relaxed, apart).ok().map(|next| next + 1)
     }
 
     /// Encrypts in place. The trailer also vouches for `bound`, which is not empty.

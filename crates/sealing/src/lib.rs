@@ -5,10 +5,9 @@
 //! [`Exchange`], which makes sessions when packets need them, and hands its key exchanges to other threads as [`Work`].
 //! Nothing here reads a clock or does I/O.
 //!
-//! Two rules keep nonces and counters from being used twice, whatever becomes of a disk or a process:
-//!
-//! - A [`SealingKey`] comes only from a handshake with a new ephemeral key of ours, and never leaves the process.
-//! - An opening key is never without its window. The two are lost together, or are [handed over](Bequest) together.
+//! One rule keeps a nonce from being used twice and a packet from being opened twice, whatever becomes of a disk or a
+//! process. A key comes only from a handshake with a new ephemeral key of ours, and is never without its counter or its
+//! window. The two are lost together, or are [handed over](Bequest) together, once.
 
 mod desk;
 mod door;

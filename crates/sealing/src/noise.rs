@@ -139,7 +139,7 @@ impl Noise {
             if self.state.is_initiator() { [callers, callees] } else { [callees, callers] }.map(Secret::new);
         let cipher = if self.ours.has_aes && theirs.has_aes { Cipher::Aes } else { Cipher::ChaCha };
         Agreed {
-            sealing: SealingKey::new(theirs.session, cipher, &outbound),
+            sealing: SealingKey::new(theirs.session, cipher, outbound, 0),
             opening: OpeningKey::new(self.ours.session, cipher, inbound, ReplayWindow::default()),
             pairing: self.pairing,
             run: theirs.run,

@@ -26,7 +26,7 @@ pub(crate) struct Session {
     /// Our static key, and theirs.
     keys: [PublicKey; 2],
     opening: Arc<OpeningKey>,
-    /// One that was handed over has none.
+    /// One that was worn when it was handed over has none.
     sealing: Option<Arc<SealingKey>>,
     /// The other end is known to have the session.
     is_confirmed: bool,
@@ -147,58 +147,68 @@ impl Sessions {
         }
     }
 
-    /// These sessions open nothing here from now on.
-    pub fn bequeath(&self, node: NodeId) -> impl Iterator<Item = Inbound> {
-        self.0.iter().map(move |Session { keys, opening, opens_until, .. }| {
-            let Awaited { gaps, next } = opening.window.close();
-            Inbound {
+    /// These sessions seal and open nothing here from now on.
+    pub fn bequeath(&self, node: NodeId) -> impl Iterator<Item = Bequeathed> {
+        self.0.iter().map(move |it| {
+            let (opening, Awaited { gaps, next }) = (&it.opening, it.opening.window.close());
+            Bequeathed {
                 node: node.0,
-                keys: *keys,
-                session: opening.session,
+                keys: it.keys,
                 is_aes: opening.cipher == Cipher::Aes,
-                secret: opening.secret.clone(),
+                sealing: it
+                    .sealing
+                    .as_ref()
+                    .and_then(|key| Some((key.session, key.secret.clone(), key.close()?))),
+                opening: (opening.session, opening.secret.clone(), next),
                 gaps: gaps.into_iter().map(|it| [it.start, it.end]).collect(),
-                next,
-                until_us: opens_until.0,
+                is_confirmed: it.is_confirmed || it.has_opened(),
+                run: it.run,
+                times_us: [it.born, it.ageing_from, it.seals_until, it.opens_until].map(|it| it.0),
             }
         })
     }
 
     /// Takes them in the order in which they were [bequeathed](Self::bequeath).
-    pub fn inherit(&mut self, Inbound { keys, session, is_aes, secret, gaps, next, until_us, .. }: Inbound) {
-        let gaps = gaps.into_iter().map(|[start, end]| start..end).collect();
+    pub fn inherit(&mut self, it: Bequeathed) {
+        let (session, secret, next) = it.opening;
+        let gaps = it.gaps.into_iter().map(|[start, end]| start..end).collect();
         let window = ReplayWindow::resume(&Awaited { gaps, next });
-        let cipher = if is_aes { Cipher::Aes } else { Cipher::ChaCha };
+        let cipher = if it.is_aes { Cipher::Aes } else { Cipher::ChaCha };
+        let [born, ageing_from, seals_until, opens_until] = it.times_us.map(Time);
         self.0.push(Session {
-            keys,
+            keys: it.keys,
             opening: OpeningKey::new(session, cipher, secret, window).into(),
-            sealing: None,
-            is_confirmed: true,
-            run: 0,
-            born: Time(0),
-            ageing_from: Time(0),
-            seals_until: Time(0),
-            opens_until: Time(until_us),
+            sealing: it
+                .sealing
+                .map(|(session, secret, next)| SealingKey::new(session, cipher, secret, next).into()),
+            is_confirmed: it.is_confirmed,
+            run: it.run,
+            born,
+            ageing_from,
+            seals_until,
+            opens_until,
         });
     }
 }
 
-/// What a daemon that stops leaves for the next, so that the packets which wait for that one can be opened.
-/// It has secrets. It must reach no disk, and no more than one daemon, as each would accept the same packets.
+/// What a daemon that stops leaves for the next, so that no packet waits for a key or finds none.
+/// It has secrets. It must reach no disk, and no more than one daemon, as two would use the same nonces.
 #[derive(Serialize, Deserialize)]
 pub struct Bequest {
     pub(crate) run: u32,
-    pub(crate) sessions: Vec<Inbound>,
+    pub(crate) sessions: Vec<Bequeathed>,
 }
 
+/// A [`Session`]. Each direction has its name, its secret and its next counter.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Inbound {
+pub(crate) struct Bequeathed {
     pub node: u16,
     keys: [PublicKey; 2],
-    session: SessionId,
     is_aes: bool,
-    secret: Secret,
+    sealing: Option<(SessionId, Secret, u64)>,
+    opening: (SessionId, Secret, u64),
     gaps: Vec<[u64; 2]>,
-    next: u64,
-    until_us: u64,
+    is_confirmed: bool,
+    run: u32,
+    times_us: [u64; 4],
 }

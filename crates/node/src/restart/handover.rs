@@ -1,6 +1,6 @@
 //! What a daemon that stops leaves with the keeper, so that the next one need not ask for it.
 //!
-//! Its only secrets are the keys that open sealed packets, and it has nothing that is used as a next hop.
+//! Its only secrets are the keys of the sessions from end to end, and it has nothing that is used as a next hop.
 //! The next daemon runs without it too, but loses the packets that were waiting.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -168,7 +168,7 @@ impl Sealing {
         }
     }
 
-    /// This run opens nothing from now on.
+    /// This run can use none of its sessions from now on.
     pub fn hand_over(&self) -> SealingHandover {
         SealingHandover {
             strict_from_us: self.requirements.strict_from().map(|it| it.0),

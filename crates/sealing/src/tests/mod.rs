@@ -121,9 +121,24 @@ fn an_orderly_restart_opens_what_was_under_way_and_nothing_twice() {
     assert!(old.open(NodeId(1), HEADER, &mut { late.payload }, &late.trailer).is_err());
     rig.restart(2);
     assert_eq!([early, late, next, late].map(|it| rig.open(it).is_ok()), [false, true, true, false]);
-    assert!(rig.seal(2, 1).is_none(), "no sealing key is handed over");
-    assert!(rig.connect(2, 1) <= ROUND_TRIP);
+    assert!(rig.delivers(2, 1) && handshakes(&mut rig, 2) == 0);
     assert_eq!(rig.end(2).exchange.run(), run);
+}
+
+#[test]
+fn threads_that_seal_behind_a_handover_share_no_keystream_with_any_other_run() {
+    let (mut rig, mut ciphertexts) = (Rig::connected(), BTreeSet::new());
+    for used in [2, 0, 0, 1, 3] {
+        (0..used).for_each(|_| assert!(ciphertexts.insert(rig.seal(1, 2).unwrap().payload)));
+        let old = rig.end(1).keyring.clone();
+        rig.restart(1);
+        let Sender::Sealed(key) = old.sender(NodeId(2)) else { unreachable!() };
+        for mut payload in [PAYLOAD; 5] {
+            key.seal(HEADER, &mut payload);
+            assert!(ciphertexts.insert(payload));
+        }
+    }
+    assert!(rig.delivers(1, 2));
 }
 
 #[test]

@@ -304,6 +304,7 @@ fn an_orderly_restart_of_either_end_a_relay_or_both_ends_loses_nothing() {
         nodes.iter().for_each(|&node| network.begin_stop(node));
         nodes.iter().for_each(|&node| network.restart(node));
         sealed.loses_nothing(&streams);
+        assert_eq!(sealed.fleet.network.status(nodes[0]).counters.sealing.sealing_handshakes, 0);
     }
     assert_eq!(sealed.readable.get(), 0);
 }
