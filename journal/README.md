@@ -107,6 +107,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 ## The daemon
 
 - [The policy as the fleet's directory](the-directory.md): visits, changes, and revoked keys
+- [Keys from end to end](keys-from-end-to-end.md): no notices, restarts, and turning sealing on
 - [The forwarding threads](forwarding.md)
 - [The roofline of a hop](roofline.md): small packets, bundles and fast paced tunnels
 - [Fewer cores for the same packets](fewer-cores.md)

@@ -249,7 +249,7 @@ impl Node {
         if self.peers.tend(&mut self.cx, now, &self.prefixes, |link| self.restarts.pauses.contains(link)) {
             self.next_save = now;
         }
-        self.sealing.advance(&mut self.cx, now);
+        self.sealing.advance(&mut self.cx, now, self.prefixes.directory());
         self.publish(now);
         self.cx.plane.vouch(now);
         self.sealing.send(&mut self.cx, now);

@@ -132,6 +132,18 @@ impl Exchange {
         }
     }
 
+    /// The nodes for which over so many packets have been sealed since this was last asked.
+    pub fn busy(&mut self, now: Time, packets: u64) -> Vec<NodeId> {
+        let is_busy =
+            |(&node, (peer, ..)): (_, &mut (Peer, _, _))| (peer.count_sealed(now) > packets).then_some(node);
+        self.peers.iter_mut().filter_map(is_busy).collect()
+    }
+
+    /// Sees to a key for the node, as if a packet had asked for one.
+    pub fn prepare(&self, node: NodeId) {
+        self.keyring.desk.raise(node, News::Demand);
+    }
+
     /// Has the node seen to by then.
     fn schedule(&mut self, node: NodeId, at: Time) -> &mut (Peer, Time, Flags) {
         let new = || (Peer::new(node, self.random.wrapping_add(node.0)), Time::NEVER, Flags::default());

@@ -78,8 +78,13 @@ impl SealingKey {
     }
 
     #[inline]
+    pub(crate) fn used(&self) -> u64 {
+        self.next_counter.load(Relaxed)
+    }
+
+    #[inline]
     pub(crate) fn is_worn(&self) -> bool {
-        self.next_counter.load(Relaxed) >= WORN
+        self.used() >= WORN
     }
 
     #[cfg(test)]

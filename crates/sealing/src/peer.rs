@@ -73,6 +73,8 @@ pub(crate) struct Peer {
     hints_count_from: Time,
     /// Our latest answer, for the repeats of its call.
     answer: Option<(Arc<Pairing>, Handshake)>,
+    /// When the current session was born, and how many packets it had sealed, at the last count.
+    counted: (Time, u64),
     /// Until then an operator is told that the node has not answered.
     pub unanswered_until: Time,
     /// A piece of work is out. There is only ever one, so a node cannot take more than its turn.
@@ -93,6 +95,7 @@ impl Peer {
             confirmations: 0,
             hints_count_from: Time(0),
             answer: None,
+            counted: (Time(0), 0),
             unanswered_until: Time(0),
             is_at_work: false,
         }
@@ -248,6 +251,16 @@ impl Peer {
             }
             _ => {}
         }
+    }
+
+    /// How many packets the current session has sealed since this was last asked.
+    pub fn count_sealed(&mut self, now: Time) -> u64 {
+        let Some((born, key)) = self.sessions.current(now).and_then(|it| Some((it.born, it.sealing(now)?)))
+        else {
+            return 0;
+        };
+        let (was_born, before) = std::mem::replace(&mut self.counted, (born, key.used()));
+        self.counted.1 - if born == was_born { before } else { 0 }
     }
 
     /// Whether it needs a door, for a call of ours.

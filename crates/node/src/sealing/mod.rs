@@ -3,6 +3,7 @@
 //! A node that has a key and a directory answers calls even if it does not seal itself, as others may be told first.
 
 mod needs;
+mod standbys;
 mod trust;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -10,7 +11,7 @@ use std::sync::Arc;
 
 use neap_api::control::sealing::{SealingCounters, SealingStatus, Session};
 use neap_core::{LinkId, NodeId, Priority, Span, Time};
-use neap_packet::{RateLimit, STALE_AFTER};
+use neap_packet::{Directory, RateLimit, STALE_AFTER};
 use neap_sealing::{Bequest, Done, Exchange, Keyring, Letter, Need, Outgoing, Summary, Trust};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,9 @@ use crate::key_work::{KeyWork, Work};
 /// From this attempt on, a handshake's messages also take as many other paths as its number, up to the most.
 const BYPASS_FROM: u8 = 2;
 const MOST_BYPASSES: u8 = 6;
+/// A node that gets over so many packets in this time has keys made ready for its standbys.
+const BUSY: u64 = 100;
+const COUNT_EVERY: Span = Span::secs(2);
 
 /// This part's share of a [`Handover`](crate::restart::Handover).
 #[derive(Default, Serialize, Deserialize)]
@@ -44,6 +48,7 @@ pub struct Sealing {
     unrouted: VecDeque<(Time, Outgoing)>,
     /// Each bypass takes a search of the map, and an overload makes all handshakes late at once.
     searches: RateLimit,
+    next_count: Time,
 }
 
 /// The vector's path, which has no links, is always among them. So is that of new flows, as the vector's may be dark.
@@ -71,6 +76,7 @@ impl Sealing {
             life: Span::ZERO,
             seed,
             unrouted: VecDeque::new(),
+            next_count: now,
             searches: RateLimit::new(50, Span::millis(5)),
         };
         let is_restart = handover.is_some();
@@ -126,11 +132,18 @@ impl Sealing {
         self.exchange.as_ref().map_or(Time::NEVER, |it| it.deadline().min(others))
     }
 
-    pub fn advance(&mut self, cx: &mut Context, now: Time) {
+    pub fn advance(&mut self, cx: &mut Context, now: Time, directory: &Directory) {
         if now >= self.keys.deadline() {
             self.reconfigure(cx, now);
         }
         let Some(exchange) = &mut self.exchange else { return };
+        if now >= self.next_count {
+            self.next_count = now + COUNT_EVERY;
+            let busy = exchange.busy(now, BUSY);
+            busy.into_iter()
+                .flat_map(|it| standbys::of(cx, directory, it))
+                .for_each(|it| exchange.prepare(it));
+        }
         let round_trip = |node| Span(2 * u64::from(cx.router.metric(node).without_last_resorts().0.0));
         let wall_us = cx.wall.as_microsecond().try_into().unwrap_or(0);
         for work in exchange.advance((now, wall_us), &self.keys, round_trip) {

@@ -333,19 +333,26 @@ fn an_egress_that_has_crashed_is_usable_a_round_trip_later_than_without_sealing_
 }
 
 #[test]
-fn a_move_to_another_gateway_loses_nothing_and_waits_one_round_trip() {
-    let mut sealed = Sealed::new(4, &DIAMOND, "sealed = true");
-    [2, 4].into_iter().for_each(|node| sealed.fleet.set(node, "config.announce = ['10.44.0.0/24']"));
-    let mut sealed = sealed.start(4);
-    let network = &mut sealed.fleet.network;
-    network.until("the nearer one serves", |it| it.server_of(1, "10.44.0.7") == 2);
-    let stream = network.stream_to(1, 4, "10.44.0.7");
-    network.run_for(Span::secs(1));
-    network.drain(2, None);
-    network.until("the other one serves", |it| it[stream].arrived_since(0).count() > 100);
-    let arrived = &network[stream].arrived;
-    assert_eq!(arrived.len(), arrived.last_key_value().unwrap().0 + 1);
-    assert!(network[stream].longest_wait() < Span::millis(60) + SLACK);
+fn a_move_to_another_gateway_loses_nothing_and_only_a_thin_flow_waits_for_its_key() {
+    // Round the drained gateway, the other is 20 ms further away, and its round trip is 60 ms.
+    for (every, wait) in [(Span::millis(2), Span::millis(20)), (Span::millis(100), Span::millis(80))] {
+        let mut sealed = Sealed::new(4, &DIAMOND, "sealed = true");
+        [2, 4].into_iter().for_each(|node| sealed.fleet.set(node, "config.announce = ['10.44.0.0/24']"));
+        let mut sealed = sealed.start(4);
+        let network = &mut sealed.fleet.network;
+        network.until("the nearer one serves", |it| it.server_of(1, "10.44.0.7") == 2);
+        let stream = network.stream_to(1, 4, "10.44.0.7");
+        network[stream].every = every;
+        network.run_for(Span::secs(5));
+        let sent = network[stream].sent.len();
+        network.drain(2, None);
+        network.until("the other one serves", |it| it[stream].arrived_since(sent).count() > 20);
+        let arrived = &network[stream].arrived;
+        assert_eq!(arrived.len(), arrived.last_key_value().unwrap().0 + 1);
+        let slowest =
+            network[stream].arrived_since(sent).map(|it| it.delay).max().unwrap() - Span::millis(10);
+        assert!((wait..wait + SLACK).contains(&slowest), "{slowest:?}");
+    }
 }
 
 #[test]
