@@ -107,7 +107,7 @@ fn a_tunnel_to_the_last_release_that_repeats_packets_has_its_loss_measured() {
 }
 
 #[test]
-fn so_has_one_that_repeats_them_a_few_packets_late() {
+fn so_has_one_that_repeats_them_up_to_250_packets_late() {
     let is_measured = |lag: usize| {
         let (mut network, game) = line();
         (network[game].may_arrive_twice, network[game].every) = (true, Span::millis(1));
@@ -124,5 +124,5 @@ fn so_has_one_that_repeats_them_a_few_packets_late() {
         network.run_for(Span::secs(30));
         network.peer(1, "to2").loss > 0.03
     };
-    assert!([5, 55].into_iter().all(is_measured));
+    assert!([5, 55, 255].into_iter().all(is_measured));
 }
