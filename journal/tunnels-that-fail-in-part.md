@@ -28,4 +28,6 @@ Racing a scout against one on the present path would need no clock. But our own 
 
 In virtual time, 300 one-way failures on 100 seeds were each repaired within 4 s. Real daemons with 20 ms over IPv4 and 140 ms over IPv6 ended at 21 ms in three runs, and in three more where the fast path was cut for 8 s.
 
+Two faults showed later on real daemons, with addresses at round trips of 40 and 20 ms. The peer read a scout only at its next timer, so that gain was taken in two runs of seven within a minute; a scout now wakes it. And three answers said nothing of loss: the tunnel moved to an address that lost 10% each way, and stayed. Going back once the link shows loss was not built, as an end that sees no loss would move again, and both would need a memory of each address. So the path must answer 256 scouts in a row first, and each failure doubles the wait.
+
 A move for speed is not yet kept from lifting a hold: the core sees a path that has become shorter.

@@ -94,7 +94,9 @@ impl Batch {
                         bump(&tunnel.meter.received_besides, 1);
                     }
                     let lane = matches!(datagram.first(), Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)));
-                    if !plane.mailbox.packet(envelope, datagram, can_wait(datagram) && !lane) {
+                    // A scout's round trip is timed.
+                    let is_prompt = lane || datagram == neap_tunnel::SCOUT;
+                    if !plane.mailbox.packet(envelope, datagram, can_wait(datagram) && !is_prompt) {
                         bump(&plane.totals.overload_drops, 1);
                     }
                 }

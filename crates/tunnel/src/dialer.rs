@@ -138,16 +138,17 @@ impl Dialer {
         self.handshaker.duplicate.named(now)
     }
 
-    /// The path by which to send a scout now, if one is due and the node `can_afford` it. The link has a
+    /// The paths by which to send the scouts that are due, as far as the node `can_afford` them. The link has a
     /// `least_round_trip` while it is up.
-    pub fn scout(
+    pub fn scouts(
         &mut self,
         now: Time,
         least_round_trip: Option<Span>,
         mut can_afford: impl FnMut() -> bool,
-    ) -> Option<Path> {
+    ) -> Vec<Path> {
         let from_free_address = self.locator.scout(now, &mut can_afford);
-        from_free_address.or_else(|| self.locator.race(now, least_round_trip).filter(|_| can_afford()))
+        let racing = std::iter::from_fn(|| self.locator.race(now, least_round_trip, &mut can_afford));
+        from_free_address.into_iter().chain(racing).collect()
     }
 
     /// Whether the next tries would use a spare port.

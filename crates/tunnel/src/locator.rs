@@ -223,15 +223,24 @@ impl Locator {
     }
 
     /// A path to another of the peer's addresses, if it is time to try that. Parallel tunnels have one address each.
-    pub(super) fn race(&mut self, now: Time, least_round_trip: Option<Span>) -> Option<Path> {
+    pub(super) fn race(
+        &mut self,
+        now: Time,
+        least_round_trip: Option<Span>,
+        can_afford: impl FnOnce() -> bool,
+    ) -> Option<Path> {
         let present = self.path().filter(|_| self.parallel.is_none() && self.configured.len() > 1)?;
         let (local, others) = (self.bound_address(), self.configured.iter().copied());
         let others = others.filter(|it| {
             it.ip() != present.remote.ip() && local.is_none_or(|local| is_same_family(local, *it.ip()))
         });
         let path = |remote| Path { remote, local, ..present };
-        let path =
-            self.race.poll(now, least_round_trip.filter(|_| self.up), || others.map(path).collect())?;
+        let path = self.race.poll(
+            now,
+            least_round_trip.filter(|_| self.up),
+            || others.map(path).collect(),
+            can_afford,
+        )?;
         Some(Path { device: self.device, ..path })
     }
 

@@ -187,13 +187,13 @@ impl Peer {
         let (least_round_trip, out) = (cx.router.least_round_trip(self.link), &mut cx.out);
         let Some(dialer) = self.dialer_mut() else { return };
         let preferred = dialer.locator.scout_preferred_source(now, ask_every);
-        let Some(path) = dialer.scout(now, least_round_trip, || budget.allow(now)).or(preferred) else {
-            return;
-        };
-        if let Some(tunnel) = self.open_tunnel(true) {
+        let mut paths = dialer.scouts(now, least_round_trip, || budget.allow(now));
+        paths.extend(preferred.filter(|_| paths.is_empty()));
+        for &path in &paths {
+            let Some(tunnel) = self.open_tunnel(true) else { return };
             out.transmit(Via::OtherPath(tunnel, path), SCOUT);
-            self.send_whole(out, true, [SCOUT.into()]);
         }
+        self.send_whole(out, true, paths.first().map(|_| SCOUT.into()));
     }
 
     pub fn overhead(&self) -> usize {

@@ -29,6 +29,7 @@ mod planned;
 mod policies;
 mod protection;
 mod restarts;
+mod scouts;
 mod sealed;
 mod series;
 mod shortcuts;

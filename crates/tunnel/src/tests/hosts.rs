@@ -75,6 +75,8 @@ pub struct Hosts {
     pub unreachable: Option<Ipv6Addr>,
     /// What is sent from this address takes twice as long.
     pub slow: Option<Ipv6Addr>,
+    /// This share of what is sent to the address is lost.
+    pub lossy: Option<(Ipv6Addr, f64)>,
     /// What is sent from the first address is given the second, and another port.
     pub masquerade: Option<[Ipv6Addr; 2]>,
     /// When a sealed message last could not be opened, or fell to a broken port.
@@ -116,6 +118,7 @@ impl Hosts {
             failed: Vec::new(),
             unreachable: None,
             slow: None,
+            lossy: None,
             masquerade: None,
             lost_at: Time(0),
             initiations: Vec::new(),
@@ -213,7 +216,7 @@ impl Hosts {
             let ends = dialer.locator.inward().map(|it| [it.local, Some(*it.remote.ip())]);
             let delays =
                 ends.into_iter().flatten().map(|end| self.one_way * (1 + u64::from(end == self.slow)));
-            if let Some(path) = dialer.scout(now, delays.reduce(|a, b| a + b), || true) {
+            for path in dialer.scouts(now, delays.reduce(|a, b| a + b), || true) {
                 seal_for(Some(path), dialer, &SCOUT, &mut sent);
                 seal(dialer, &SCOUT, &mut sent);
             }
@@ -236,6 +239,7 @@ impl Hosts {
         if self.failed.contains(remote.ip())
             || self.failed.contains(to.ip())
             || self.unreachable == Some(*to.ip())
+            || self.lossy.is_some_and(|(ip, share)| ip == *to.ip() && self.rng.random_bool(share))
         {
             return;
         }

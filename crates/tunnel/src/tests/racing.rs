@@ -74,3 +74,23 @@ fn the_faster_version_is_taken_without_an_outage_and_again_after_it_has_failed()
         }
     });
 }
+
+#[test]
+fn a_faster_version_that_loses_packets_is_taken_only_once_that_has_ended() {
+    for_many_seeds(30, |hosts| {
+        hosts.one_way = hosts.one_way + Span::millis(5);
+        hosts.slow = Some(ip(ADDRESSES[hosts.rng.random_range(0..2)][0]));
+        hosts.failed = vec![ip(ADDRESSES[0][1])];
+        hosts.join_by_names();
+        hosts.run(Span::secs(10));
+        hosts.failed.clear();
+        hosts.lossy = Some((ip(ADDRESSES[hosts.rng.random_range(0..2)][1]), 0.05));
+        for _ in 0..200 {
+            hosts.run(Span::secs(1));
+            assert_eq!((hosts.versions(), hosts.downs()), ([Some(false); 2], 0));
+        }
+        hosts.lossy = None;
+        hosts.run(Span::secs(400));
+        assert_eq!((hosts.versions(), hosts.downs()), ([Some(true); 2], 0));
+    });
+}
