@@ -227,8 +227,8 @@ impl Finder {
         }
     }
 
-    /// Lets go of a tunnel at once, and leaves its link to the caller: the far end is revoked, or the inventory has the
-    /// tunnel now.
+    /// Lets go of a tunnel at once, and leaves its link to the caller: the far end is revoked or out of bounds, or the
+    /// inventory has the tunnel now.
     pub fn forget(&mut self, now: Time, router: &mut Router, far: NodeId) {
         if let Some(link) = self.tunnels.remove(&far).and_then(|it| it.link) {
             router.set_own_doing(now, link, None);

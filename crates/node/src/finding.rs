@@ -7,14 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use neap_api::control::found::{Advice, DirectPath, FoundStatus, FoundTunnel};
 use neap_api::text::Plain;
-use neap_config::{Config, MAX_PEERS, PeerConfig};
+use neap_config::{Config, MAIN_TABLE, MAX_PEERS, PeerConfig};
 use neap_core::{LinkId, NodeId, Span, Time};
 use neap_finder::{Action, Finder, Relay, Rules};
+use neap_packet::is_default;
 use neap_packet::path::{LISTENING, Path};
 
 use crate::context::Context;
 use crate::peers::{Overlay, Peers};
 use crate::policy::{Heard, Resolver, Visits};
+
+/// So many of a name's addresses are called, and the first of each IP version.
+const MOST_ADDRESSES: usize = 3;
 
 #[derive(Default)]
 pub struct Finding {
@@ -31,9 +35,19 @@ fn relays(config: &Config) -> Vec<Relay<'_>> {
     relays.map(|(&id, it)| Relay { id, site: &it.site, is_callable: it.door.endpoint.is_some() }).collect()
 }
 
+/// An exit's client with a table of its own leaves each peer's address to the host's routes, and with it what programs
+/// send there. Only the operator may choose such addresses.
+fn would_open_holes(config: &Config) -> bool {
+    config.table != MAIN_TABLE && config.filter.accept.iter().flatten().any(|&it| is_default(it))
+}
+
 /// The peer for a found tunnel, unless the configuration has one for that node, or under its name.
 fn peer(config: &Config, far: NodeId) -> Option<PeerConfig> {
-    let peer = config.policy.as_ref()?.found_peer(far).filter(|_| config.encryption.key.is_some())?;
+    let peer = config
+        .policy
+        .as_ref()?
+        .found_peer(far)
+        .filter(|_| config.encryption.key.is_some() && !would_open_holes(config))?;
     let keys = peer.kind.keys();
     let is_same =
         |it: &PeerConfig| it.name == peer.name || it.kind.keys().iter().any(|key| keys.contains(key));
@@ -128,8 +142,20 @@ impl Finding {
         visits: &mut Visits,
     ) -> bool {
         let Some(finder) = &mut self.finder else { return false };
-        finder.advance(now, &mut cx.router, &cx.plane.meters(now, peers.meters()));
         let (mut calls, mut has_changed) = (Vec::new(), false);
+        let is_due = now >= finder.deadline();
+        for (far, link) in is_due.then(|| peers.found()).into_iter().flatten() {
+            if peers.get(link).dialer().is_some_and(|it| it.locator.ips().any(|ip| overlay.would_nest(ip))) {
+                let name = cx.name(far);
+                tracing::info!(
+                    "{}: closing the found tunnel, as the overlay has a network there",
+                    Plain(&name)
+                );
+                finder.forget(now, &mut cx.router, far);
+                (self.totals.closed, has_changed) = (self.totals.closed + 1, true);
+            }
+        }
+        finder.advance(now, &mut cx.router, &cx.plane.meters(now, peers.meters()));
         while let Some(action) = finder.poll_action() {
             match action {
                 Action::Call(far) => {
@@ -155,9 +181,13 @@ impl Finding {
                 }
             }
         }
-        calls.extend(
-            self.resolver.poll(now, 0, |_, _| {}).into_iter().map(|(key, to)| (key, Path::to(to, LISTENING))),
-        );
+        // Any of a name's addresses may be dead, so they are called together.
+        let mut named = Vec::new();
+        let first = self.resolver.poll(now, 0, |key, all| {
+            named.extend(all.into_iter().take(MOST_ADDRESSES).map(|to| (key, to)));
+        });
+        let all = BTreeSet::from_iter(first.into_iter().chain(named));
+        calls.extend(all.into_iter().map(|(key, to)| (key, Path::to(to, LISTENING))));
         calls.retain(|(_, path)| !overlay.would_nest(path.remote.ip().to_canonical()));
         if let Some(guard) = peers.handshake_guard() {
             calls
@@ -219,5 +249,6 @@ impl Finding {
 
 fn may_find(config: &Config) -> bool {
     config.transit
+        && !would_open_holes(config)
         && config.directory().and_then(|it| it.places.get(&config.id)).is_some_and(|it| it.may_find())
 }

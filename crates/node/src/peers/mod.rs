@@ -146,6 +146,11 @@ impl Peers {
         self.found.get(&self.get(link).name).copied()
     }
 
+    /// The peers without the found tunnels. Only these may keep a network out of the overlay.
+    pub fn configured(&self) -> impl Iterator<Item = (LinkId, &Peer)> {
+        self.iter().filter(|(link, _)| self.found_end(*link).is_none())
+    }
+
     /// The found tunnels' far ends and links.
     pub fn found(&self) -> impl Iterator<Item = (NodeId, LinkId)> {
         self.iter().filter_map(|(link, _)| Some((self.found_end(link)?, link)))

@@ -128,7 +128,7 @@ impl Endpoints {
         if before.is_empty() && self.contested.is_empty() {
             return false;
         }
-        let reached = peers.iter().filter_map(|(link, peer)| {
+        let reached = peers.configured().filter_map(|(link, peer)| {
             let (locator, known) = (&peer.dialer()?.locator, before.get(&peer.name).copied());
             let remote = locator.path().map(|path| path.remote.ip().to_canonical());
             let is_up = cx.is_up(link);
@@ -216,7 +216,7 @@ impl Endpoints {
     ) -> BTreeSet<NodeId> {
         let mut addresses = Addresses::default();
         let before = std::mem::take(&mut self.once_attached);
-        for (link, peer) in peers.iter() {
+        for (link, peer) in peers.configured() {
             let (Some(dialer), PeerKind::Encrypted { endpoint, .. }) = (peer.dialer(), &peer.kind) else {
                 continue;
             };

@@ -75,7 +75,7 @@ impl Fleet {
     }
 
     /// It leaves out the peers that a fleet's first files have, so that every node depends on visits.
-    fn copy_file(&mut self, node: usize) {
+    pub(super) fn copy_file(&mut self, node: usize) {
         self.network[node].config = self.file_of(node).split("\n# These serve only").next().unwrap().into();
     }
 

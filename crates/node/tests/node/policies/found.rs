@@ -188,3 +188,28 @@ fn the_advice_names_the_paths_that_it_could_not_measure() {
     assert_eq!(advice.worth_opening.len(), 2);
     assert!(matches!(&advice.unknown[..], [it] if it.ends_with("gone: node3 - node2")), "{advice:?}");
 }
+
+#[test]
+fn a_found_tunnel_gives_way_to_a_network_that_is_announced_around_its_far_end() {
+    let mut fleet = Fleet::with_found_tunnel(|fleet| {
+        fleet.inventory = fleet.inventory.replace("endpoint = '192.0.2.3'", "endpoint = '10.1.0.3'");
+        fleet.inventory.insert_str(0, "ranges = []\n");
+        fleet.inventory = fleet.inventory.replace("b = 'node3'\n", "b = 'node3'\nb_endpoint = '192.0.2.3'\n");
+        fleet.hide(2);
+    });
+    fleet.set(1, "config.announce = ['10.1.0.0/24']");
+    fleet.applied("");
+    fleet.copy_file(1);
+    fleet.network.reload(1);
+    fleet.network.run_for(Span::secs(5));
+    assert_eq!((fleet.network.server_of(2, "10.1.0.7"), fleet.network.peers(2).len()), (1, 1));
+}
+
+#[test]
+fn an_exits_client_with_a_table_of_its_own_finds_none() {
+    let mut fleet = Fleet::star(3, DISCOVER);
+    fleet.set(2, "config.table = 100\nconfig.accept = ['0.0.0.0/0', '::/0']");
+    fleet.start_up(3);
+    fleet.network.run_for(Span::secs(65));
+    assert_eq!([2, 3].map(|node| fleet.network.peers(node).len()), [1, 1]);
+}
