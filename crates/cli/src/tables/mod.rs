@@ -324,7 +324,6 @@ pub fn why(why: &Explanation) -> String {
     }
     opening
         .extend(why.forbidden.iter().map(|cause| format!("\nBut the tenants refuse this traffic: {cause}.")));
-    opening.extend(why.sealing.iter().map(|it| format!("\n{}", sealing::session(it))));
     for other in &why.other_announcers {
         let away = other.metric_ms.map_or("unreachable".into(), |ms| format!("{} away", millis(Some(ms))));
         let drained = if other.drained { ", and drained" } else { "" };
@@ -332,6 +331,7 @@ pub fn why(why: &Explanation) -> String {
         opening +=
             &format!("\nSo does {} (id {}), which is {away}{drained}{fails}.", Plain(&other.name), other.id);
     }
+    opening.extend(why.sealing.iter().map(|it| format!("\n{}", sealing::session(it))));
     let relays = why.alternatives.iter().map(|it| (Plain(&it.neighbour_name), it.relay_delay_ms));
     for (name, ms) in [(Plain("this node"), why.host_delay_ms)].into_iter().chain(relays) {
         opening.extend(host_delay(ms).map(|wait| format!("\nSlow relay: in {name}, {wait}.")));

@@ -20,7 +20,8 @@ fn a_relay_sees_no_payload_and_either_end_restarts_without_loss_and_returns_with
         "networks = ['10.9.0.0/24', 'fd00:9::/64']\npolicy = {{ key = {key:?}, sealed = true }}\n\
          tunnel = [{{ a = 'node1', b = 'node2' }}, {{ a = 'node2', b = 'node3', interface = 'to{{id}}' }}]\n"
     );
-    for (node, lines) in [(1, ""), (2, "endpoint = '192.168.12.2'"), (3, "")] {
+    let anycast = "config.addresses = ['10.9.1.1/32']";
+    for (node, lines) in [(1, ""), (2, &format!("endpoint = '192.168.12.2'\n{anycast}")), (3, anycast)] {
         let [socket, state, key] = ["sock", "state", "key"].map(|kind| world.path(node, kind));
         inventory += &format!(
             "[[node]]\nname = 'node{node}'\npublic_key = '{}'\n{lines}\nconfig.control_socket = {socket:?}\n\
@@ -36,6 +37,7 @@ fn a_relay_sees_no_payload_and_either_end_restarts_without_loss_and_returns_with
         world.until("it answers", || world.status(node).is_some());
     }
     assert!(world.neap(1, "status").contains("Nothing can be sealed"));
+    world.until("all are heard", || world.status(2).is_some_and(|it| it.reachable == 2));
     assert!(world.neap(2, &format!("apply {policy:?}")).contains("seals from end to end"));
     world.converge();
 
@@ -46,6 +48,8 @@ fn a_relay_sees_no_payload_and_either_end_restarts_without_loss_and_returns_with
     assert!(matches!(world.counted(3)[..], [all, 0] if all >= 5), "{:?}", world.counted(3));
     assert!(world.neap(1, "status").contains("sealed; sessions: 1"));
     assert!(world.neap(1, "why node3").contains("sealed from end to end, with a key"));
+    let why = world.neap(1, "why --local 10.9.1.1");
+    assert!(why.contains("It announces 10.9.1.1/32.\nSo does node"), "{why}");
 
     let log = world.path(1, "pings");
     let pings = world.spawn(1, &format!("exec stdbuf -oL ping -i0.02 10.9.0.3 >{log:?}"));
