@@ -250,6 +250,9 @@ impl Node {
             self.next_save = now;
         }
         self.sealing.advance(&mut self.cx, now, self.prefixes.directory());
+        if self.sealing.is_newly_cut_off(now) {
+            self.announce_roles(now);
+        }
         self.publish(now);
         self.cx.plane.vouch(now);
         self.sealing.send(&mut self.cx, now);
@@ -402,11 +405,12 @@ impl Node {
             roles.has_duplicate = self.cx.router.has_duplicate(now);
             // An exit's clients stay through a stop, so that must not hide a drain from them.
             roles.stopping = !self.drains.is_news(now) && self.shutdown.has_begun();
-            // A node that has not been told its networks has not given them up.
-            if self.cx.config.lacks_its_networks() {
+            // A node that has not been told its networks has not given them up. Nor has one that could open no packet for them.
+            let is_cut_off = self.sealing.is_cut_off(now);
+            if self.cx.config.lacks_its_networks() || is_cut_off {
                 (roles.suspended, roles.lost) = (true, None);
             }
-            if self.policies.is_uninstructed(&self.cx.config) {
+            if self.policies.is_uninstructed(&self.cx.config) || is_cut_off {
                 record.prefixes.truncate(roles.addresses.into());
             }
         }
@@ -492,7 +496,7 @@ impl Node {
         awaited.own |= self.shutdown.has_begun();
         restarts.extend_awaited(cx, now, &mut awaited);
         let awaited = (awaited != *old.awaited).then(|| Arc::new(awaited));
-        let refresh = prefixes.refresh(cx, now, restarts);
+        let refresh = prefixes.refresh(cx, now, restarts, |node| self.sealing.is_unanswered(now, node));
         let prefix_table = refresh.has_new_table.then(|| {
             self.records.prefixes_changed(cx, now, peers, prefixes.directory(), &refresh.changes);
             Arc::new(prefixes.directory().table().clone())

@@ -364,8 +364,15 @@ impl Prefixes {
         self.refreshed = Time(0);
     }
 
-    /// Decides anew who serves the prefixes that have had news, if that is due.
-    pub fn refresh(&mut self, cx: &mut Context, now: Time, restarts: &Restarts) -> Refresh {
+    /// Decides anew who serves the prefixes that have had news, if that is due. A node that `gives_no_key` gets no packet, so it
+    /// counts as one whose path is dark.
+    pub fn refresh(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        restarts: &Restarts,
+        gives_no_key: impl Fn(NodeId) -> bool,
+    ) -> Refresh {
         let mut refresh = Refresh::default();
         if self.must_list {
             self.guard_by_policy(cx, now);
@@ -394,6 +401,9 @@ impl Prefixes {
             };
             let nearness = |node| match restarts.nearness(node, metric(node)) {
                 Metric::INFINITE if self.bridged.contains_key(&node) => neap_packet::RESTARTING,
+                nearness if nearness < neap_packet::RESTARTING && gives_no_key(node) => {
+                    nearness + neap_core::DARK
+                }
                 nearness => nearness,
             };
             let report = |prefix, change| refresh.changes.push((prefix, change));

@@ -49,6 +49,7 @@ pub struct Sealing {
     /// Each bypass takes a search of the map, and an overload makes all handshakes late at once.
     searches: RateLimit,
     next_count: Time,
+    was_cut_off: bool,
 }
 
 /// The vector's path, which has no links, is always among them. So is that of new flows, as the vector's may be dark.
@@ -77,6 +78,7 @@ impl Sealing {
             seed,
             unrouted: VecDeque::new(),
             next_count: now,
+            was_cut_off: false,
             searches: RateLimit::new(50, Span::millis(5)),
         };
         let is_restart = handover.is_some();
@@ -114,6 +116,22 @@ impl Sealing {
     /// For this node's record, if it seals.
     pub fn run(&self) -> Option<u32> {
         self.requirements.strict_from().and(self.exchange.as_ref()).map(Exchange::run)
+    }
+
+    /// Whether no packet can reach this node or leave it, as it must seal and has no keys to do that by.
+    pub fn is_cut_off(&self, now: Time) -> bool {
+        self.requirements.strict_from().is_some_and(|it| now >= it) && self.keys.problem().is_some()
+    }
+
+    /// Whether it has come to be [cut off](Self::is_cut_off) since this was last asked.
+    pub fn is_newly_cut_off(&mut self, now: Time) -> bool {
+        let is_cut_off = self.is_cut_off(now);
+        !std::mem::replace(&mut self.was_cut_off, is_cut_off) && is_cut_off
+    }
+
+    /// Whether there is no key for the node, and it has lately been called in vain.
+    pub fn is_unanswered(&self, now: Time, node: NodeId) -> bool {
+        self.exchange.as_ref().is_some_and(|it| it.summary(now, node) == Summary::Unanswered)
     }
 
     pub fn record_changed(&mut self, cx: &Context, now: Time, node: NodeId) {

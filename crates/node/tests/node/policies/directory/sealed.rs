@@ -336,12 +336,8 @@ fn an_egress_that_has_crashed_is_usable_a_round_trip_later_than_without_sealing_
 fn a_move_to_another_gateway_loses_nothing_and_only_a_thin_flow_waits_for_its_key() {
     // Round the drained gateway, the other is 20 ms further away, and its round trip is 60 ms.
     for (every, wait) in [(Span::millis(2), Span::millis(20)), (Span::millis(100), Span::millis(80))] {
-        let mut sealed = Sealed::new(4, &DIAMOND, "sealed = true");
-        [2, 4].into_iter().for_each(|node| sealed.fleet.set(node, "config.announce = ['10.44.0.0/24']"));
-        let mut sealed = sealed.start(4);
-        let network = &mut sealed.fleet.network;
-        network.until("the nearer one serves", |it| it.server_of(1, "10.44.0.7") == 2);
-        let stream = network.stream_to(1, 4, "10.44.0.7");
+        let network = &mut two_gateways().fleet.network;
+        let stream = network.stream_to(1, 4, SHARED);
         network[stream].every = every;
         network.run_for(Span::secs(5));
         let sent = network[stream].sent.len();
@@ -353,6 +349,42 @@ fn a_move_to_another_gateway_loses_nothing_and_only_a_thin_flow_waits_for_its_ke
             network[stream].arrived_since(sent).map(|it| it.delay).max().unwrap() - Span::millis(10);
         assert!((wait..wait + SLACK).contains(&slowest), "{slowest:?}");
     }
+}
+
+/// Nodes 2 and 4 announce the network of this address, and 2 is the nearer to 1.
+const SHARED: &str = "10.44.0.7";
+
+fn two_gateways() -> Sealed {
+    let mut sealed = Sealed::new(4, &DIAMOND, "sealed = true");
+    [2, 4].into_iter().for_each(|node| sealed.fleet.set(node, "config.announce = ['10.44.0.0/24']"));
+    let mut sealed = sealed.start(4);
+    sealed.fleet.network.until("the nearer one serves", |it| it.server_of(1, SHARED) == 2);
+    sealed
+}
+
+#[test]
+fn a_gateway_whose_key_the_directory_lacks_offers_no_network_until_it_has_that() {
+    let Sealed { mut fleet, .. } = two_gateways();
+    fleet.network.crash(2);
+    fleet.rotate(2, 44);
+    fleet.network.start(2);
+    fleet.network.run_for(Span::secs(10));
+    assert_eq!(fleet.network.server_of(1, SHARED), 4);
+
+    fleet.applied("");
+    fleet.network.until("it serves again", |it| it.server_of(1, SHARED) == 2);
+}
+
+#[test]
+fn a_gateway_that_answers_no_call_is_left_before_a_packet_is_lost() {
+    let mut sealed = two_gateways();
+    let network = &mut sealed.fleet.network;
+    for from in [1, 4] {
+        network.wire(from, 2).drop_if(|it| (0x80..0xf4).contains(&it.bytes[0]) && it.bytes[6..8] == [0, 2]);
+    }
+    let stream = network.stream_to(1, 4, SHARED);
+    network.run_for(Span::secs(10));
+    sealed.loses_nothing(&[stream]);
 }
 
 #[test]
