@@ -32,7 +32,10 @@ pub mod wire;
 
 pub use census::{Answers, ErrandId, LocalNames, MAX_REPLY, MAX_REQUEST};
 pub use ingress::SavedPath;
-pub use link::{BULK_SHARE, FAILED, Observed, REHEARSED_FOR, Rehearsed, Shown, UNHINDERED, UplinkId, Usage};
+pub use link::{
+    BULK_SHARE, FAILED, Observed, REHEARSED_FOR, Rehearsed, STAND_IN_GAP, STANDS_IN_FOR, Shown, UNHINDERED,
+    UplinkId, Usage,
+};
 pub use map::{DARK, MapSnapshot, OnwardPaths};
 pub use router::Router;
 pub use types::blocks::{

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use neap_api::control::Answer;
+use neap_core::Time;
 use neap_history::{Archive, Writer};
 use neap_node::saved::Saved;
 use neap_node::{Asker, ClientId, HistoryQuery, Input, Node, Now, Output, Start};
@@ -21,7 +22,7 @@ use crate::inbox::{Command, Inbox, Inputs};
 use crate::keeper::{Inheritance, Notes};
 use crate::kernel::Kernel;
 use crate::key_workers::KeyWorkers;
-use crate::reading_lag::ReadingLag;
+use crate::reading_lag::{ReadingLag, TOLERATED};
 use crate::recall::{HistoryReader, ReplyTo};
 use crate::state::Store;
 
@@ -130,10 +131,11 @@ impl ControlThread {
         while !self.has_exited {
             self.io.inbox.wait(self.node.deadline(), self.io.relay.relay());
             self.answer_at_once();
-            self.wait_for_forwarding()?;
+            let woken = sys::now();
+            self.wait_for_forwarding(woken)?;
             self.io.relay.relay().post_control_packets();
             self.io.inbox.take(&mut inputs);
-            self.turn(&mut inputs)?;
+            self.turn(woken, &mut inputs)?;
         }
         self.io.store.wait_until_idle(LAST_WRITE);
         // Packets wait for the exit, which frees a large node's memory far sooner than dropping it would.
@@ -157,11 +159,13 @@ impl ControlThread {
     }
 
     /// Holds due timers back for as long as [`ReadingLag`] says.
-    fn wait_for_forwarding(&mut self) -> anyhow::Result<()> {
+    fn wait_for_forwarding(&mut self, woken: Time) -> anyhow::Result<()> {
         let due = self.node.timers_due();
-        if sys::now() < due {
+        if woken < due {
             return Ok(());
         }
+        // Only a node without a stand-in excuses all silence since its timers were due.
+        let due = if self.io.plane.stand_in.exists() { woken } else { due };
         let mut pause = FIRST_PAUSE;
         let plane = self.io.plane.clone();
         self.lag.begin_wait(due, plane.waits.messages_read());
@@ -171,12 +175,18 @@ impl ControlThread {
             pause = LONGEST_PAUSE.min(pause * 2);
             self.answer_at_once();
         }
-        self.node.handle(clocks(), Input::UnreadSince(self.lag.unread_since()));
         Ok(())
     }
 
-    fn turn(&mut self, inputs: &mut Inputs) -> anyhow::Result<()> {
+    fn turn(&mut self, woken: Time, inputs: &mut Inputs) -> anyhow::Result<()> {
         let now = clocks();
+        let mut unread_since = self.lag.unread_since();
+        if let Some(late) = self.io.plane.stand_in.take_lateness(now.time) {
+            self.node.handle(now, Input::StandIn(late));
+            // This thread may have lost its core since it took the inputs.
+            unread_since = unread_since.or((now.time - woken > TOLERATED).then_some(woken));
+        }
+        self.node.handle(now, Input::UnreadSince(unread_since));
         self.take_facts(now);
         self.io.relay.collect();
         if self.is_saving && self.io.store.is_idle() {
@@ -204,6 +214,7 @@ impl ControlThread {
         self.node.advance(now);
         self.io.relay.renew(now.time, self.node.grace(now.time));
         self.carry_out_all();
+        self.io.plane.stand_in.end_turn(now.time, self.node.needs_stand_in(now.time));
         self.io.relay.follow();
         if let Some(log) = &mut self.io.change_log {
             log.flush();

@@ -20,6 +20,7 @@ mod reading_lag;
 mod recall;
 mod run;
 mod server;
+mod stand_in;
 mod state;
 mod stop;
 mod swap;

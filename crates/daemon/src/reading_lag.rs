@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use neap_core::{Span, Time};
 
 /// Forwarding may be this far behind without holding the core up: little beside the 200 ms that mean death.
-const TOLERATED: Span = Span::millis(10);
+pub const TOLERATED: Span = Span::millis(10);
 /// The longest that timers wait for a plane that is reading.
 const LONGEST_WAIT: Span = Span::millis(100);
 /// A plane that is further behind than this counts as stopped.

@@ -121,6 +121,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         to_close.get_or_init(|| sockets.clone());
     }
     spawn("forward", &inbox, move |_| socket::run(shared, sockets, relay, device, unsent, config.busy_poll))?;
+    let shared = plane.clone();
+    thread::Builder::new().name("stand-in".into()).spawn(move || crate::stand_in::run(&shared))?;
     spawn("state", &inbox, move |_| store.keep_saving())?;
     let shared = plane.clone();
     spawn("kernel", &inbox, move |_| kernel_thread.run(take_over, &shared))?;

@@ -62,6 +62,8 @@ pub enum Input<'a> {
     KeyWorkDone(KeyWorkDone),
     /// The plane is behind, and may not have read what arrived since then. `None` says that it has caught up.
     UnreadSince(Option<Time>),
+    /// The plane has a stand-in, which has run so late. See [`Router::hear_stand_in`](neap_core::Router::hear_stand_in).
+    StandIn(neap_core::Span),
     /// It is answered at the end of the turn, or later if other nodes must be asked.
     Request(ClientId, Request),
     /// The configuration, the interfaces or the networks to announce have changed.

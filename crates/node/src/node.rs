@@ -181,6 +181,11 @@ impl Node {
         self.cx.router.grace(now)
     }
 
+    /// As [`Router::needs_stand_in`].
+    pub fn needs_stand_in(&self, now: Time) -> bool {
+        self.cx.router.needs_stand_in(now)
+    }
+
     /// Answers a request that [only reads](Request::only_reads), without a turn.
     pub fn read(&self, now: Time, question: &Request) -> Answer {
         self.view().read(now, question)
@@ -215,6 +220,7 @@ impl Node {
                 }
             }
             Input::UnreadSince(since) => self.cx.router.set_unread_since(since),
+            Input::StandIn(late) => self.cx.router.hear_stand_in(now, late),
             Input::Saved => self.cx.out.is_saving = false,
             Input::HistoryAnswer(id, answer) => tell(&mut self.cx, now, Asker::Node(id), answer),
             Input::HistoryRefused(batch) => self.records.history_refused(batch),

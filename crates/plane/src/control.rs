@@ -43,6 +43,7 @@ impl Tunnel {
 
     pub fn send_with_tos(&self, plane: &Plane, datagram: &[u8], tos: u8) {
         static REFUSED: Once = Once::new();
+        self.meter.takes_stand_in.store(self.session.is_none(), Relaxed);
         let numbered = self.repeats().and_then(|it| it.number_beat(datagram));
         let datagram = numbered.as_deref().unwrap_or(datagram);
         for to in self.far_end.iter().chain(&self.last_far_end) {

@@ -1,7 +1,7 @@
 //! The counters that forwarding writes and the control thread reads.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use neap_core::{
@@ -110,6 +110,8 @@ pub struct LinkMeter {
     /// These two count what crosses the tunnel, so a bundle is one packet.
     pub sent: Counter,
     pub received: Counter,
+    /// Its control packets are sent without a lock, so the stand-in can send by it.
+    pub(crate) takes_stand_in: AtomicBool,
     /// The packets that were sent in bundles, less one for each of those.
     pub(crate) bundled: AtomicU64,
     /// The copies of protected packets that were sent without passing the `backlog`.
@@ -193,6 +195,10 @@ impl Meter for Meters<'_> {
 
     fn waited(&self) -> Waited {
         self.waits.get()
+    }
+
+    fn takes_stand_in(&self, link: LinkId) -> bool {
+        self.links[link.index()].takes_stand_in.load(Relaxed)
     }
 
     fn may_have_shed(&self, link: LinkId) -> bool {

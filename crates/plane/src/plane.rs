@@ -21,6 +21,7 @@ use crate::mailbox::Mailbox;
 use crate::meter::{Counter, LinkMeter, Meters, Waits};
 use crate::pacer::Pacer;
 use crate::snapshot::Snapshot;
+use crate::stand_in::StandIn;
 use crate::totals::Totals;
 use crate::waiting::Waiting;
 
@@ -43,6 +44,7 @@ pub struct Plane {
     pub traffic: Arc<Traffic>,
     pub waits: Waits,
     pub waiting: Waiting,
+    pub stand_in: StandIn,
     /// Whether the host's packets are still taken. Each batch holds this for reading until it is handed in.
     reads_host: RwLock<bool>,
     pub(crate) pacer: Pacer,
@@ -74,6 +76,7 @@ impl Plane {
             traffic: Arc::default(),
             waits: Waits::default(),
             waiting: Waiting::new(io.clone()),
+            stand_in: StandIn::default(),
             reads_host: true.into(),
             pacer: Pacer::new(),
             kernel_relay: Mutex::default(),

@@ -7,6 +7,7 @@ use super::capacity::{Arrivals, Capacity, Fullness};
 use super::channel::{SegmentReceiver, SegmentSender};
 use super::cost::{DelayCost, Met, band};
 use super::delay::Delay;
+use super::grace::Asked;
 use super::liveness::{HELLO_INTERVAL, Liveness, MOST_PATIENCE};
 use super::rest::Rest;
 use super::sample::{Mark, Sample, Sampler, Sent, USUAL_LENGTH};
@@ -166,7 +167,7 @@ impl Epoch {
     /// Whether the neighbour is alive but has failed to echo several hellos in a row, as happens behind a
     /// badly overloaded queue or on a very lossy line. That is just when measurements are needed most.
     pub fn echoes_are_overdue(&self, now: Time) -> bool {
-        let patience = self.delay.rtt() + HELLO_INTERVAL * 2 + self.liveness.grace;
+        let patience = self.delay.rtt() + HELLO_INTERVAL * 2 + self.liveness.asked.grace;
         let overdue = self.departures.front().is_some_and(|(oldest, _)| now - *oldest > patience);
         overdue && !self.rest.is_resting() && now - self.liveness.last_heard() < HELLO_INTERVAL
     }
@@ -187,8 +188,8 @@ impl Epoch {
 
     /// Takes the neighbour's hello.
     pub(super) fn hear_hello(&mut self, hello: &Hello, now: Time, capacity: &mut Capacity) -> Option<Echoed> {
-        self.liveness.hear_promise(hello.patience, hello.grace);
-        self.liveness.is_precaution = !hello.late;
+        let asked = Asked { grace: hello.grace, is_precaution: !hello.late, stand_in: hello.stand_in };
+        self.liveness.hear_promise(hello.patience, asked);
         self.rest.hear_hello(now, hello.patience, is_answer(hello));
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
         (self.neighbour_delay, self.neighbour_beats) = (hello.host_delay, hello.patience < MOST_PATIENCE);

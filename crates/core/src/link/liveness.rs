@@ -18,6 +18,7 @@
 //! is *deaf*, and says so in its hellos. The epoch ends only if the silence goes on. Otherwise the link
 //! resumes with all that it had learned, as soon as a hello sent since the suspension has been echoed.
 
+use super::grace::Asked;
 use crate::{Span, Time};
 
 /// How often the router looks at its links, while any of them needs close watching.
@@ -35,7 +36,7 @@ pub(crate) const MOST_PATIENCE: Span = Span::secs(2);
 const BUSY_PACKETS: f64 = 50.0;
 /// Beats go on for this long after the last hello that promised them, so that the neighbour has surely heard
 /// a later hello that does not.
-const BEAT_LINGER: Span = Span::secs(2);
+pub(super) const BEAT_LINGER: Span = Span::secs(2);
 /// A deaf end waits this much longer for a packet before it ends the epoch.
 const REPRIEVE: Span = Span::millis(400);
 /// A stall of our own does not excuse a silence that had already lasted this long. Otherwise a node that
@@ -73,8 +74,24 @@ const STEADY: u64 = 4;
 const PINGS_PER_TICK: u8 = 2;
 /// The natural logarithm of the accepted chance that a live neighbour is given up.
 const LOG_DOUBT: f64 = -20.0;
+/// A stand-in's beats are few, so they count only on a link that loses less than this.
+const LOSS_FOR_STAND_IN: f64 = 0.01;
+/// A neighbour that others have given up gets only this part of the grace. That is still twice the stall that earned it.
+const MISSED_GRACE_PART: u64 = 4;
 /// The most grace that a node may have. Even with this much, a dead neighbour is found within five seconds.
 pub(crate) const MOST_GRACE: Span = Span::secs(3);
+
+/// How much longer than usual to wait for a neighbour.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Leniency {
+    /// So much of its silence is explained by late hosts, and so much more by the link's rest.
+    pub silence: Span,
+    pub rest: Span,
+    /// For the answer to a ping, unless a hello is overdue too. A stand-in answers none, but its next beat serves.
+    pub answer: Span,
+    /// From the link's suspension until the end of its epoch.
+    pub epoch: Span,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Liveness {
@@ -86,9 +103,7 @@ pub(crate) struct Liveness {
     /// The patience that the neighbour has asked for.
     patience: Span,
     /// The grace that the neighbour has asked for.
-    pub grace: Span,
-    /// That grace is only a precaution.
-    pub is_precaution: bool,
+    pub asked: Asked,
     /// Data has been sent since the neighbour was last heard.
     has_sent_data: bool,
     /// Another node has said that it has lost the neighbour, which has not been heard since.
@@ -100,6 +115,8 @@ pub(crate) struct Liveness {
     /// Another node has just given the neighbour up. A silence on two of its tunnels at once is no burst or queue.
     pub has_witness: bool,
     pinging_since: Option<Time>,
+    /// The first of those pings has left.
+    has_pinged: bool,
     /// The number of data packets sent since the neighbour was last heard.
     unanswered: u64,
     /// By how long a beat, or the answer to a ping, was overdue at the last tick.
@@ -136,7 +153,8 @@ fn tries(failure: f64) -> u64 {
 
 impl Liveness {
     pub fn new(now: Time) -> Self {
-        Self { heard: now, last_packet: now, patience: MOST_PATIENCE, grace: MOST_GRACE, ..Self::default() }
+        let asked = Asked { grace: MOST_GRACE, ..Asked::default() };
+        Self { heard: now, last_packet: now, patience: MOST_PATIENCE, asked, ..Self::default() }
     }
 
     pub fn last_heard(&self) -> Time {
@@ -160,7 +178,7 @@ impl Liveness {
 
     fn end_silence(&mut self, at: Time) {
         self.heard = self.heard.max(at);
-        (self.pinging_since, self.deaf_since) = (None, None);
+        (self.pinging_since, self.has_pinged, self.deaf_since) = (None, false, None);
         (self.has_sent_data, self.is_reported_lost) = (false, false);
         (self.pings_owed, self.unanswered, self.overdue, self.suspect) = (0, 0, Span::ZERO, false);
     }
@@ -209,14 +227,33 @@ impl Liveness {
 
     /// The part of the neighbour's grace that puts off pings and suspicion. A precaution does so only on a link that
     /// nobody is waiting for, so that a hub which stalls is not pinged by all its neighbours.
-    pub fn grace_before_suspicion(&self) -> Span {
+    fn grace_before_suspicion(&self) -> Span {
         let is_awaited =
             self.patience < MOST_PATIENCE || self.has_sent_data || self.is_reported_lost || self.has_witness;
-        if self.is_precaution && is_awaited { Span::ZERO } else { self.grace }
+        if self.asked.is_precaution && is_awaited { Span::ZERO } else { self.asked.grace }
     }
 
-    pub fn hear_promise(&mut self, patience: Span, grace: Span) {
-        self.grace = grace.min(MOST_GRACE);
+    /// Whether the neighbour will be heard on a link with this `loss`, however late its control thread runs.
+    pub fn has_stand_in(&self, loss: f64) -> bool {
+        self.asked.stand_in.is_some() && loss < LOSS_FOR_STAND_IN
+    }
+
+    /// How the two ends' grace is to be used. `witnesses` is the number of the neighbour's other neighbours that have
+    /// given it up.
+    pub fn share_out(&self, own: Asked, loss: f64, witnesses: u8) -> Leniency {
+        let theirs = Asked { grace: self.grace_before_suspicion(), ..self.asked };
+        let whole = own.grace.max(theirs.grace);
+        // Others have outwaited the neighbour's grace already. A repair would otherwise wait for the latest host.
+        let left = if witnesses > 1 { whole / MISSED_GRACE_PART } else { whole };
+        if !self.has_stand_in(loss) {
+            return Leniency { silence: left, ..Leniency::default() };
+        }
+        let silence = own.for_silence().max(theirs.for_silence());
+        Leniency { silence, answer: theirs.for_silence(), epoch: left - silence, rest: Span::ZERO }
+    }
+
+    pub fn hear_promise(&mut self, patience: Span, asked: Asked) {
+        self.asked = Asked { grace: asked.grace.min(MOST_GRACE), ..asked };
         self.patience = patience.clamp(LEAST_PATIENCE, MOST_PATIENCE);
     }
 
@@ -305,14 +342,24 @@ impl Liveness {
             || self.is_suspended()
     }
 
+    /// Notes that a packet is leaving, and says whether it is a ping. A late host may send that long after its tick.
+    pub fn take_ping(&mut self, now: Time) -> bool {
+        let is_ping = self.pings_owed > 0;
+        if is_ping && self.pinging_since.is_some() && !std::mem::replace(&mut self.has_pinged, true) {
+            self.pinging_since = Some(now);
+        }
+        self.pings_owed = self.pings_owed.saturating_sub(1);
+        is_ping
+    }
+
     /// Queues the beats and pings that are due, and judges the silence. Returns false if the neighbour is
     /// gone.
-    pub fn tick(&mut self, now: Time, rtt: Span, loss: f64, grace: Span) -> bool {
+    pub fn tick(&mut self, now: Time, rtt: Span, loss: f64, leniency: Leniency) -> bool {
         if !std::mem::take(&mut self.sent_since_tick) && self.beating(now) {
             self.beats_owed = self.beats_owed.max(1);
         }
         let beats = self.patience < MOST_PATIENCE;
-        let silence = now - self.heard - grace;
+        let silence = now - self.heard - leniency.silence - leniency.rest;
         // An idle link is pinged as soon as traffic comes to it, because that traffic may be fleeing a
         // failure that has cut this link too.
         let awaited = !beats && self.unanswered >= UNANSWERED && silence > Span::ZERO;
@@ -324,7 +371,9 @@ impl Liveness {
         // Unanswered pings count only once the neighbour's hello is late too. Our new traffic's own queue may
         // hold up the pings, but not that hello. Another node's word is as good a sign.
         let pinging_for = self.pinging_since.filter(|_| is_late).map(|since| now - since);
-        self.overdue = if beats { silence } else { pinging_for.unwrap_or_default() - rtt };
+        let misses_hello = silence >= PINGED_AFTER && leniency.rest == Span::ZERO;
+        let answer = rtt + if misses_hello { Span::ZERO } else { leniency.answer };
+        self.overdue = if beats { silence } else { pinging_for.unwrap_or_default() - answer };
         // With only beats or thin data, a lull of one tick is normal, whether or not our own ticks have
         // happened to see one.
         let least_lull = if beats && self.received_last < STEADY { TICK } else { Span::ZERO };
@@ -337,12 +386,12 @@ impl Liveness {
         // A ping fails if either it or its answer is lost. The loss is taken to be at least 10%, since it may
         // not have been measured yet.
         let failure = 1.0 - (1.0 - loss.max(0.1)).powi(2);
-        let answers_overdue =
-            pinging_for > rtt + rtt / 4 + TICK * tries(failure).div_ceil(PINGS_PER_TICK.into());
+        let answers_overdue = pinging_for
+            > (rtt + TICK * tries(failure).div_ceil(PINGS_PER_TICK.into())).max(answer + TICK * 2) + rtt / 4;
         let outlived = unremarkable.max(self.usual_lull(now) * TIMES_LULL).min(LONGEST_SPIKE);
         let excused = (self.bursts[1] * TIMES_BURST).min(LONGEST_BURST).max(self.excused);
         let outlived = if self.has_witness { outlived } else { outlived.max(excused) };
-        let put_off = self.grace - self.grace_before_suspicion();
+        let put_off = self.asked.grace - self.grace_before_suspicion();
         let is_urgent = beats || self.has_witness;
         let outlived = if put_off > Span::ZERO && !is_urgent {
             outlived.max(put_off + LEAST_PATIENCE)
@@ -356,8 +405,9 @@ impl Liveness {
             self.suspended_at.get_or_insert(now);
             (self.pings_owed, self.deaf_at) = (0, now);
         }
-        self.deaf_since
-            .is_none_or(|since| now - since < if is_urgent { REPRIEVE + put_off } else { REPRIEVE })
+        self.deaf_since.is_none_or(|since| {
+            now - since < leniency.epoch + if is_urgent { REPRIEVE + put_off } else { REPRIEVE }
+        })
     }
 }
 
@@ -369,9 +419,9 @@ mod tests {
     /// neighbour still counts as alive.
     fn silent_for(ms: u64) -> (Liveness, bool) {
         let mut liveness = Liveness::new(Time(0));
-        liveness.hear_promise(LEAST_PATIENCE, Span::ZERO);
+        liveness.hear_promise(LEAST_PATIENCE, Asked::default());
         let mut ticks = (0..=ms / 25).map(|tick| Time(0) + TICK * tick);
-        let alive = ticks.all(|now| liveness.tick(now, Span::millis(20), 0.0, Span::ZERO));
+        let alive = ticks.all(|now| liveness.tick(now, Span::millis(20), 0.0, Leniency::default()));
         (liveness, alive)
     }
 
@@ -387,9 +437,12 @@ mod tests {
     #[test]
     fn a_hub_s_precaution_puts_off_only_the_end_of_the_epoch_once_another_node_has_lost_it() {
         let after_600_ms = |has_witness| {
-            let mut liveness = Liveness { is_precaution: true, has_witness, ..Liveness::new(Time(0)) };
-            liveness.hear_promise(MOST_PATIENCE, Span::millis(400));
-            let grace = liveness.grace_before_suspicion();
+            let mut liveness = Liveness { has_witness, ..Liveness::new(Time(0)) };
+            liveness.hear_promise(
+                MOST_PATIENCE,
+                Asked { grace: Span::millis(400), is_precaution: true, stand_in: None },
+            );
+            let grace = liveness.share_out(Asked::default(), 0.0, 0);
             let alive =
                 (0..=24).all(|tick| liveness.tick(Time(0) + TICK * tick, Span::millis(20), 0.0, grace));
             (liveness.is_suspended(), alive)
@@ -402,7 +455,12 @@ mod tests {
         let (mut liveness, at) = (silent_for(100).0, |ms| Time(0) + Span::millis(ms));
         let mut stall = |from, to| {
             liveness.stalled(at(from), at(to));
-            liveness.tick(at(to), Span::millis(20), 0.0, MOST_GRACE);
+            liveness.tick(
+                at(to),
+                Span::millis(20),
+                0.0,
+                Leniency { silence: MOST_GRACE, ..Leniency::default() },
+            );
             liveness.is_suspended()
         };
         assert!(!stall(125, 4000));

@@ -34,6 +34,7 @@ pub(crate) use channel::Messages;
 pub(crate) use clock::Clock;
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::{Asked, Grace};
+pub use grace::{STAND_IN_GAP, STANDS_IN_FOR};
 pub use health::FAILED;
 pub(crate) use health::{NEARLY_FAILED, hole_penalty, loss_penalty};
 pub(crate) use host_delay::HostDelay;
@@ -48,6 +49,7 @@ use self::clock::{Exchange, Skew};
 use self::epoch::Echoed;
 use self::health::{Health, Restraint};
 use self::host_delay::Host;
+use self::liveness::Leniency;
 use self::relapses::{Fault, Relapses};
 use self::rest::RESTING_PATIENCE;
 use crate::types::rivals::RivalCost;
@@ -65,9 +67,6 @@ pub(crate) const WAIT_FOR_SIGN_OF_LIFE: Span = Span::secs(3);
 const LONGEST_ROUND_TRIP: Span = Span::millis(800);
 /// A greeting is answered at once, but no sooner than this after our last hello.
 const GREETING_GAP: Span = Span::millis(10);
-/// A neighbour that others have given up gets only this part of the grace. That is still twice the stall that earned
-/// it.
-const MISSED_GRACE_PART: u64 = 4;
 /// A tunnel is new for this long after it was added, or this node started.
 const NEW_FOR: Span = Span::secs(8);
 /// A new tunnel is not suspended for a silence of up to this part of the time for which it will still be new.
@@ -340,7 +339,7 @@ impl Link {
     pub fn transmit(
         &mut self,
         now: Time,
-        (me, capabilities, Asked { grace, is_precaution }): (NodeId, Capabilities, Asked),
+        (me, capabilities, Asked { grace, is_precaution, stand_in }): (NodeId, Capabilities, Asked),
         (id, meter): (LinkId, &impl Meter),
         (awaited, messages): (bool, impl FnOnce() -> Messages),
         allowances: &mut Allowances,
@@ -373,6 +372,7 @@ impl Link {
                 saturated: false,
                 drained: self.drained,
                 late: !is_precaution,
+                stand_in: stand_in.filter(|_| meter.takes_stand_in(id)),
                 deaf: false,
                 host_delay: self.host.delay,
                 overrun: self.host.paused || self.host.overrun && meter.may_have_shed(id),
@@ -406,14 +406,13 @@ impl Link {
                 && (epoch.neighbour_saturated || self.capacity.is_congested(now));
             let liveness = &mut epoch.liveness;
             packet.suspects = liveness.misses_neighbour() && !self.capacity.is_surging(now);
-            packet.ping = urgent || liveness.pings_owed > 0;
-            liveness.pings_owed = liveness.pings_owed.saturating_sub(1);
+            packet.ping = liveness.take_ping(now) || urgent;
             liveness.beats_owed = liveness.beats_owed.saturating_sub(1);
             packet.ack = epoch.receiver.take_ack();
             let timing = Timing {
                 rtt: epoch.delay.rtt(),
                 queue: epoch.delay.queue(),
-                grace: grace.max(epoch.liveness.grace),
+                grace: grace.max(epoch.liveness.asked.grace),
                 lossy,
                 failed: self.health.has_failed(),
                 flooded,
@@ -487,16 +486,15 @@ impl Link {
 
     /// Queues the beats and pings that are due. Returns false if the neighbour is gone.
     /// `witnesses` is the number of its other neighbours that the map shows to have given it up, at most two.
-    pub fn check_liveness(&mut self, now: Time, own_grace: Span, witnesses: u8) -> bool {
+    pub fn check_liveness(&mut self, now: Time, own: Asked, witnesses: u8) -> bool {
         let Some(epoch) = &mut self.epoch else { return false };
         let leeway = epoch.rest.leeway(epoch.liveness.last_heard(), epoch.delay.rtt());
-        // Others have outwaited the neighbour's grace already. A repair would otherwise wait for the latest host.
-        let part = if witnesses > 1 { MISSED_GRACE_PART } else { 1 };
         epoch.liveness.excused = (self.new_until - now) / NEW_PART;
         (epoch.liveness.bursts, epoch.liveness.has_witness) =
             (self.health.bursts.allowances(), witnesses > 0);
-        let grace = own_grace.max(epoch.liveness.grace_before_suspicion()) / part + leeway;
-        let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), grace);
+        let loss = self.health.feared_loss();
+        let leniency = Leniency { rest: leeway, ..epoch.liveness.share_out(own, loss, witnesses) };
+        let alive = epoch.liveness.tick(now, epoch.delay.rtt(), loss, leniency);
         if epoch.liveness.beats_owed > 0 && !epoch.liveness.is_suspended() && !self.capacity.needs_quiet() {
             epoch.liveness.beats_owed = epoch.liveness.beats_owed.max(self.health.beats_wanted());
         }
@@ -510,6 +508,10 @@ impl Link {
             self.want_hello(now);
         }
         alive
+    }
+
+    pub fn has_stand_in(&self) -> bool {
+        self.epoch.as_ref().is_some_and(|epoch| epoch.liveness.has_stand_in(self.health.feared_loss()))
     }
 
     pub fn is_resting(&self) -> bool {
@@ -575,7 +577,12 @@ impl Link {
                 self.relapses.fail(now, Fault::Outage);
                 // The failure is dated early. If it was the neighbour that noticed it, the neighbour may
                 // first have waited for its grace.
-                Some(epoch.liveness.last_heard().min(Time(now.0.saturating_sub(epoch.liveness.grace.0))))
+                Some(
+                    epoch
+                        .liveness
+                        .last_heard()
+                        .min(Time(now.0.saturating_sub(epoch.liveness.asked.for_silence().0))),
+                )
             }
             (true, false) => {
                 self.relapses.recover(now);

@@ -349,7 +349,7 @@ impl Router {
             // The neighbour may have waited for a whole grace before it ended the epoch. That is beyond the
             // two seconds that a settling window allows for noticing a failure.
             DownReason::Ended => {
-                Time(now.0.saturating_sub(epoch.liveness.grace.max(self.asked_grace(now).grace).0))
+                Time(now.0.saturating_sub(epoch.liveness.asked.grace.max(self.asked_grace(now).grace).0))
             }
             DownReason::Unacknowledged => Time(0),
             DownReason::Paused | DownReason::Closed => now,

@@ -49,7 +49,7 @@ impl Router {
             }
         }
         let Some(epoch) = &mut link.epoch else { return };
-        epoch.control_received += 1;
+        epoch.control_received += u64::from(!packet.stands_in);
         if packet.suspects {
             epoch.liveness.hear_suspicion(arrival.at);
         }

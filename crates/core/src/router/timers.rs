@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::Router;
 use super::gate::Awaited;
-use crate::link::{Grace, HELLO_INTERVAL, Link, MOST_PATIENCE, TICK};
+use crate::link::{Grace, HELLO_INTERVAL, Link, MOST_PATIENCE, STAND_IN_GAP, TICK};
 use crate::{Condition, DownReason, Event, LinkId, Meter, Metric, Span, Time};
 
 /// A tick that runs later than this is a *stall*. This node was not running, so its neighbours' silence
@@ -68,6 +68,29 @@ impl Router {
         self.grace.unread_since = since;
     }
 
+    /// Says that the caller has a *stand-in*, and the most that this has run `late` since the last turn. Call it first in
+    /// each turn.
+    ///
+    /// While it is [needed](Self::needs_stand_in), the stand-in must send a beat on each link whenever the router has finished no turn for [`STAND_IN_GAP`], for up to
+    /// [`STANDS_IN_FOR`](crate::STANDS_IN_FOR). And each turn must bring the router all that arrived before it, or else
+    /// [say what it has not](Self::set_unread_since). A late turn then excuses no silence of a neighbour that does the same.
+    pub fn hear_stand_in(&mut self, now: Time, late: Span) {
+        self.grace.stand_in_ran_late(now, late);
+        if late > STALL {
+            self.excuse_silence(Time(now.0.saturating_sub((late + STAND_IN_GAP).0)), now, |_| true);
+        }
+    }
+
+    /// Whether the stand-in must beat if the next turn is late.
+    pub fn needs_stand_in(&self, now: Time) -> bool {
+        self.grace.needs_beats(now)
+    }
+
+    fn excuse_silence(&mut self, began: Time, now: Time, is_excused: impl Fn(&Link) -> bool) {
+        let links = self.links.iter_mut().flatten().filter(|link| is_excused(link));
+        links.filter_map(|link| link.epoch.as_mut()).for_each(|epoch| epoch.liveness.stalled(began, now));
+    }
+
     pub(super) fn is_gate_waiting(&self) -> bool {
         !self.vector.table.transit && !self.vector.never_transit
     }
@@ -94,7 +117,7 @@ impl Router {
             Some(Awaited {
                 link: id,
                 is_synced: is_synced(&id) || stand_in(id).is_some_and(is_synced),
-                is_neighbour_late: epoch.is_some_and(|it| Grace::shows_lateness(it.liveness.grace)),
+                is_neighbour_late: epoch.is_some_and(|it| Grace::shows_lateness(it.liveness.asked.grace)),
             })
         });
         self.gate.may_open(now, if self.grace.is_late(now) { self.grace.at(now) } else { Span::ZERO }, links)
@@ -114,16 +137,13 @@ impl Router {
         if late >= DROPS_DATA {
             self.host_delay.paused(now);
         }
-        for id in self.link_ids() {
-            if paused {
-                // The stall was so long that every neighbour has given up on this node.
-                self.end_epoch(now, id, DownReason::Paused);
-            } else if let Some(epoch) = self.link_mut(id).and_then(|link| link.epoch.as_mut()) {
-                epoch.liveness.stalled(began, now);
-            }
-        }
         if paused {
+            // The stall was so long that every neighbour has given up on this node.
+            self.link_ids().for_each(|id| self.end_epoch(now, id, DownReason::Paused));
             self.grace = Grace::new(now);
+        } else {
+            let has_stand_in = self.grace.own(now).stand_in.is_some();
+            self.excuse_silence(began, now, |link| !(has_stand_in && link.has_stand_in()));
         }
     }
 
@@ -140,7 +160,9 @@ impl Router {
                 self.links.iter_mut().flatten().map(|link| &mut link.skew),
             );
             crate::link::share_bursts(&mut self.links);
-            if self.links.iter().flatten().any(Link::is_sending) {
+            let carries_data = self.links.iter().flatten().any(Link::is_sending);
+            self.grace.review_promise(now, self.host_delay.host(now).lateness, carries_data);
+            if carries_data {
                 self.links.iter_mut().flatten().for_each(|link| link.expect_data(now));
             }
             let epochs = self.links.iter().flatten().filter_map(|link| link.epoch.as_ref());
@@ -195,17 +217,20 @@ impl Router {
             epoch.count(now, sent, meter.received(id));
             link.capacity.count(now, sent, || meter.queued(id));
         }
-        let grace = self.grace.at(now).max(self.grace.lag(now));
+        let own = self.grace.own(now);
         link.tend_rest(now, hello, self.vector.link_window(now, id) > Span::ZERO, may_time_host);
         let Some(epoch) = &mut link.epoch else { return false };
         let rtt = epoch.delay.rtt();
         let (map, neighbour) = (&self.traffic.ingress.cx.map, epoch.port.neighbour);
         let witnesses = u8::from(map.is_dropped(neighbour)) + u8::from(map.is_silent(neighbour));
         link.set_fits(now, meter.fits(id));
-        let alive = link.check_liveness(now, grace, witnesses);
+        let alive = link.check_liveness(now, own, witnesses);
         let Some(epoch) = &mut link.epoch else { return false };
-        let slack =
-            if epoch.is_filled(now, &link.capacity) { FILLED_SLACK } else { grace.max(epoch.liveness.grace) };
+        let slack = if epoch.is_filled(now, &link.capacity) {
+            FILLED_SLACK
+        } else {
+            own.grace.max(epoch.liveness.asked.grace)
+        };
         if !alive || epoch.sender.is_stuck(now, rtt + slack) {
             self.end_epoch(now, id, if alive { DownReason::Unacknowledged } else { DownReason::Silent });
             return true;

@@ -190,6 +190,11 @@ pub trait Meter {
         Waited::default()
     }
 
+    /// Whether the node's [stand-in](crate::Router::hear_stand_in), if it has one, can send on this link.
+    fn takes_stand_in(&self, _: LinkId) -> bool {
+        true
+    }
+
     /// Whether the [`Waited::overruns`] of the last [`OVERRUN_TOLD_FOR`] may have cost this link any data.
     fn may_have_shed(&self, _: LinkId) -> bool {
         true

@@ -15,6 +15,8 @@ pub(super) const PROMPT: u8 = 0x01;
 const PING: u8 = 0x02;
 /// A flag: the sender has heard nothing from the receiver for longer than is usual.
 const SUSPECTS: u8 = 0x04;
+/// A flag: the packet is a stand-in's beat. Those overtake hellos that are waiting to be sent, so neither end counts them.
+const STANDS_IN: u8 = 0x08;
 
 pub(super) const GREETING: u8 = 1;
 const HELLO: u8 = 2;
@@ -26,6 +28,8 @@ const FILLER: u8 = 6;
 const NUMBER: u8 = 7;
 /// The type of the optional item after a hello's fields, which describes the sender's virtual clock.
 const CLOCK: u8 = 1;
+/// The type of the optional item after that, which has the grace of the sender's stand-in.
+const STAND_IN: u8 = 2;
 
 /// Whether a datagram is a control packet. Those start with a byte under 0x80; the rest are data.
 pub fn is_control(datagram: &[u8]) -> bool {
@@ -44,6 +48,8 @@ pub struct Packet<'a> {
     pub tag: Option<EpochTag>,
     pub ping: bool,
     pub suspects: bool,
+    /// It is a stand-in's beat, which neither end counts.
+    pub stands_in: bool,
     pub greeting: Option<Greeting>,
     pub hello: Option<Hello>,
     pub ack: Option<Ack>,
@@ -74,6 +80,8 @@ pub struct Hello {
     pub grace: Span,
     /// The sender's host has run late, or has just started. Otherwise its grace is only a precaution.
     pub late: bool,
+    /// The sender has a stand-in that beats while its hellos are late, and that needs only this much grace.
+    pub stand_in: Option<Span>,
     /// The sender's own traffic is queueing on the link.
     pub saturated: bool,
     pub drained: bool,
@@ -169,7 +177,8 @@ impl<'a> Packet<'a> {
             VERSION
                 | if prompt { PROMPT } else { 0 }
                 | if self.ping { PING } else { 0 }
-                | if self.suspects { SUSPECTS } else { 0 },
+                | if self.suspects { SUSPECTS } else { 0 }
+                | if self.stands_in { STANDS_IN } else { 0 },
         );
         out.u32(self.tag.map_or(0, |tag| tag.0));
         if let Some(greeting) = self.greeting {
@@ -218,8 +227,8 @@ impl<'a> Packet<'a> {
             return Err(Malformed::Range);
         }
         let tag = Some(EpochTag(reader.u32()?)).filter(|tag| tag.0 != 0);
-        let mut packet =
-            Packet { tag, ping: first & PING != 0, suspects: first & SUSPECTS != 0, ..Packet::default() };
+        let [ping, suspects, stands_in] = [PING, SUSPECTS, STANDS_IN].map(|flag| first & flag != 0);
+        let mut packet = Packet { tag, ping, suspects, stands_in, ..Packet::default() };
         while !reader.is_empty() {
             let (kind, mut body) = reader.item()?;
             match kind {
@@ -260,7 +269,8 @@ impl Hello {
         ];
         out.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
         out.push(self.patience.0.div_ceil(PATIENCE_STEP.0).min(255) as u8);
-        out.push((self.grace.0 / PATIENCE_STEP.0).min(255) as u8);
+        let steps = |grace: Span| (grace.0 / PATIENCE_STEP.0).min(255) as u8;
+        out.push(steps(self.grace));
         out.u32(self.stamp);
         if let Some(echo) = self.echo {
             [echo.stamp, echo.arrived, echo.packets, echo.volume]
@@ -274,11 +284,12 @@ impl Hello {
             out.varint(self.host_delay.0);
         }
         self.clock.iter().for_each(|clock| out.item(CLOCK, |out| clock.encode(out)));
+        self.stand_in.iter().for_each(|&grace| out.item(STAND_IN, |out| out.push(steps(grace))));
     }
 
     fn decode(mut body: Reader<'_>) -> Decoded<Self> {
         let flags = body.u8()?;
-        Ok(Self {
+        let mut hello = Self {
             patience: PATIENCE_STEP * body.u8()?.into(),
             grace: PATIENCE_STEP * body.u8()?.into(),
             stamp: body.u32()?,
@@ -298,11 +309,17 @@ impl Hello {
                 }),
             },
             host_delay: Span(if flags & 64 != 0 { body.varint()? } else { 0 }),
-            // Any other trailing bytes come from a later version, and are ignored.
-            clock: match body.item() {
-                Ok((CLOCK, mut item)) => Some(ClockState::decode(&mut item)?),
-                _ => None,
-            },
-        })
+            clock: None,
+            stand_in: None,
+        };
+        // Any other trailing bytes come from a later version, and are ignored.
+        while let Ok((kind, mut item)) = body.item() {
+            match kind {
+                CLOCK => hello.clock = Some(ClockState::decode(&mut item)?),
+                STAND_IN => hello.stand_in = Some(PATIENCE_STEP * item.u8()?.into()),
+                _ => break,
+            }
+        }
+        Ok(hello)
     }
 }

@@ -501,10 +501,12 @@ impl Dice {
         Packet {
             ping: self.flag(),
             suspects: self.flag(),
+            stands_in: self.flag(),
             hello: self.maybe(|it| Hello {
                 stamp: echo.map_or(it.u32(), |echo| echo.arrived.wrapping_add(held)),
                 patience: Span::millis(25) * it.up_to(255),
                 grace: Span::millis(25) * it.up_to(255),
+                stand_in: it.maybe(|it| Span::millis(25) * it.up_to(255)),
                 saturated: it.flag(),
                 drained: it.flag(),
                 overrun: it.flag(),

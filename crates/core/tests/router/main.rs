@@ -20,6 +20,7 @@ mod records;
 mod reparse;
 mod rest;
 mod restarts;
+mod stand_in;
 mod storms;
 mod wire;
 

@@ -88,6 +88,8 @@ pub struct Node {
     pub events: Vec<Event>,
     /// A stopped node does nothing, and loses what is sent to it.
     pub stopped: bool,
+    /// Its router is told of a stand-in that is never late. A test must send that one's beats itself.
+    pub has_stand_in: bool,
     stirred: bool,
 }
 
@@ -180,6 +182,7 @@ impl Net {
             plane: Plane::default(),
             events: Vec::new(),
             stopped: false,
+            has_stand_in: false,
             stirred: true,
         });
         node
@@ -293,6 +296,11 @@ impl Net {
     }
 
     pub fn step(&mut self) {
+        self.step_without(usize::MAX);
+    }
+
+    /// The `late` node takes no turn, and what is sent to it waits.
+    pub fn step_without(&mut self, late: usize) {
         self.now += Span::millis(1);
         let (now, new_second) = (self.now, self.now.0 % 1_000_000 < 1_000);
         for Node { plane, .. } in self.nodes.iter_mut().filter(|_| self.busy || new_second) {
@@ -306,12 +314,16 @@ impl Net {
                 }
             }
         }
-        for (end, datagram) in self.flights.remove(&now).unwrap_or_default() {
-            self.deliver(end, &datagram);
-        }
-        for node in self.nodes.iter_mut().filter(|node| !node.stopped) {
+        let arrived = self.flights.remove(&now).unwrap_or_default().into_iter();
+        let (waiting, arrived): (Vec<_>, Vec<_>) = arrived.partition(|(end, _)| end.0 == late);
+        arrived.iter().for_each(|(end, datagram)| self.deliver(*end, datagram));
+        self.flights.entry(now + Span::millis(1)).or_default().splice(..0, waiting);
+        for (_, node) in self.nodes.iter_mut().enumerate().filter(|(at, node)| !node.stopped && *at != late) {
             if !std::mem::take(&mut node.stirred) && node.router.deadline() > now {
                 continue;
+            }
+            if node.has_stand_in {
+                node.router.hear_stand_in(now, Span::ZERO);
             }
             node.router.advance(now, &node.plane);
             for sent in 0.. {

@@ -90,6 +90,7 @@ impl Puppet {
     fn hello(&self, net: &Net) -> Option<Hello> {
         let (stamp, patience) = (net.now.0 as u32, Span::secs(2));
         Some(Hello {
+            stand_in: None,
             stamp,
             patience,
             grace: Span::ZERO,

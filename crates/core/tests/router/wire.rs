@@ -26,6 +26,7 @@ const NODE: NodeId = NodeId(0x0102);
 const CLOCK: ClockState =
     ClockState { era: Era { generation: 3, founder: NODE }, shift: 9, steady: false, skewed: true };
 const HELLO: Hello = Hello {
+    stand_in: None,
     stamp: 0x0a0b_0c0d,
     patience: Span::millis(200),
     grace: Span::millis(50),
@@ -169,6 +170,11 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
         (beat(), "10 aabbccdd"),
         (Packet { ping: true, ..beat() }, "13 aabbccdd"),
         (Packet { ping: true, suspects: true, ..beat() }, "17 aabbccdd"),
+        (Packet { stands_in: true, ..beat() }, "18 aabbccdd"),
+        (
+            Packet { hello: Some(Hello { stand_in: Some(Span::millis(75)), ..HELLO }), ..beat() },
+            "10 aabbccdd 02 0a 00 08 02 0a0b0c0d 02 01 03",
+        ),
         (
             Packet { greeting, ..Packet::default() },
             "11 00000000 01 14 0102 0000000000000005 0000000000000006 8101",
@@ -422,7 +428,7 @@ fn frames_have_these_bytes() {
         assert_eq!(packet_bytes(&packet), hex(text), "{packet:?}");
         assert_eq!(Packet::decode(&hex(text)).as_ref(), Ok(&packet));
         assert!(is_control(&hex(text)));
-        assert_eq!(can_wait(&hex(text)), text.starts_with("10"));
+        assert_eq!(can_wait(&hex(text)), text.starts_with("10") || packet.stands_in);
     }
 }
 

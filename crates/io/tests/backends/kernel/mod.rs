@@ -458,3 +458,21 @@ fn a_repeat_is_dropped_and_nothing_is_relayed_without_a_lease() {
         assert_eq!(kernel.state.relays_until.load(Relaxed), 0);
     });
 }
+
+#[test]
+fn the_stand_in_beats_only_for_a_control_thread_that_needs_it_is_late_and_has_not_hung() {
+    let (io, neighbours) = (Memory::new(), Vec::from_iter((0..=LINKS).map(Neighbour::new)));
+    let (plane, at) =
+        (plane(&table(), &neighbours, io.clone(), Arc::default()), |ms| Time(0) + Span::millis(ms));
+    assert_eq!(plane.stand_in.take_lateness(at(1000)), None);
+    let beats_at = |ms| (plane.stand_in(at(ms)), io.take_sent().len());
+    plane.stand_in.end_turn(at(1000), true);
+    assert_eq!(
+        [1150, 1200].map(beats_at),
+        [(at(1200), 0), (at(1400), (0..LINKS).filter(|&link| !is_built_in(link)).count())]
+    );
+    assert_eq!(plane.stand_in.take_lateness(at(1470)), Some(Span::millis(70)));
+    assert_eq!(beats_at(6000).1, 0);
+    plane.stand_in.end_turn(at(6000), false);
+    assert_eq!(beats_at(6200).1, 0);
+}
