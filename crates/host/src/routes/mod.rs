@@ -119,6 +119,17 @@ pub struct Routes {
     is_unlearned: bool,
 }
 
+/// The longest member of the set that contains the prefix.
+fn closest_around(set: &BTreeSet<IpNet>, mut prefix: IpNet) -> Option<IpNet> {
+    loop {
+        let previous = *set.range(..=prefix).next_back()?;
+        if previous.contains(&prefix) {
+            return Some(previous);
+        }
+        prefix = outwards(prefix).find(|around| *around < previous)?;
+    }
+}
+
 impl Routes {
     pub fn new(device: u32, table: u32) -> Self {
         Self { device, table, next_release: Time::NEVER, ..Self::default() }
@@ -205,15 +216,15 @@ impl Routes {
     }
 
     pub fn is_in_range(&self, prefix: IpNet) -> bool {
-        !self.ranges.is_empty() && self.known_outwards(prefix).any(|it| self.ranges.contains(&it))
+        closest_around(&self.ranges, prefix).is_some()
     }
 
     /// The range whose routes stand for the prefix's own.
     fn cover(&self, prefix: IpNet) -> Option<IpNet> {
-        let is_hosts = |it: &IpNet| self.shadows.contains(it) || self.served.contains(it);
-        let mut around =
-            self.known_outwards(prefix).take_while(|it| !self.covering.is_empty() && !is_hosts(it));
-        around.find(|it| self.ranges.contains(it)).filter(|it| *it != prefix && self.covering.contains(it))
+        let range =
+            closest_around(&self.ranges, prefix).filter(|it| *it != prefix && self.covering.contains(it))?;
+        let is_hosts = |set| closest_around(set, prefix).is_some_and(|it| range.contains(&it));
+        (!is_hosts(&self.shadows) && !is_hosts(&self.served)).then_some(range)
     }
 
     /// Whether the prefix is a range that leads into the device even while nothing in it is reachable. Another daemon that
