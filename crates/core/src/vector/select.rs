@@ -1,5 +1,7 @@
 //! Repairs a destination's next hop, and decides what to announce about it.
 
+use std::ops::Range;
+
 use super::dest::{Dest, bit};
 use super::hold::Excuse;
 use super::margins::{could_contend, dead_band, least_gain, spans_last_resort};
@@ -17,17 +19,27 @@ pub(crate) struct Candidate {
 
 impl Vector {
     fn candidate_at(&self, slot: Slot, link: LinkId) -> Option<Candidate> {
-        let heard = self.row(slot).get(link.index())?;
-        let metric = self.metric_by(slot, link);
-        let in_use = self.dests[slot].next_hop == Some(link);
-        let feasible = heard.label < if in_use { self.dests[slot].label } else { self.label_to_beat(slot) };
-        #[cfg(feature = "sabotage")]
-        let feasible = feasible || self.ignore_feasibility;
-        (metric.is_finite() && self.is_in_scope(slot, link)).then_some(Candidate { metric, link, feasible })
+        self.candidates_among(slot, link.index()..self.peers.len().min(link.index() + 1)).next()
     }
 
     pub(super) fn candidates_at(&self, slot: Slot) -> impl Iterator<Item = Candidate> {
-        (0..self.peers.len()).filter_map(move |index| self.candidate_at(slot, LinkId(index as u16)))
+        self.candidates_among(slot, 0..self.peers.len())
+    }
+
+    fn candidates_among(&self, slot: Slot, links: Range<usize>) -> impl Iterator<Item = Candidate> {
+        let (dest, row, to_beat) = (&self.dests[slot], self.row(slot), self.label_to_beat(slot));
+        links.filter_map(move |index| {
+            let (heard, link) = (row[index], LinkId(index as u16));
+            let metric = heard.metric + self.peers[index].cost + self.too_far_penalty(dest, link);
+            let feasible = heard.label < if dest.next_hop == Some(link) { dest.label } else { to_beat };
+            #[cfg(feature = "sabotage")]
+            let feasible = feasible || self.ignore_feasibility;
+            (metric.is_finite() && self.is_in_scope(slot, link)).then_some(Candidate {
+                metric,
+                link,
+                feasible,
+            })
+        })
     }
 
     pub fn candidates(&self, dest: NodeId) -> impl Iterator<Item = Candidate> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Vector;
+use super::dest::Dest;
 use super::slots::Slot;
 use crate::map::DARK;
 use crate::{LinkId, Metric, NodeId};
@@ -22,10 +23,13 @@ impl Vector {
     /// The metric of the route by way of the link.
     pub(super) fn metric_by(&self, slot: Slot, link: LinkId) -> Metric {
         let metric = self.row(slot)[link.index()].metric + self.peers[link.index()].cost;
-        if self.too_far.contains(&(self.dests[slot].id, link)) && !self.dests[slot].is_group() {
-            metric + DARK
-        } else {
-            metric
-        }
+        metric + self.too_far_penalty(&self.dests[slot], link)
+    }
+
+    #[inline]
+    pub(super) fn too_far_penalty(&self, dest: &Dest, link: LinkId) -> Metric {
+        let is_too_far =
+            !self.too_far.is_empty() && !dest.is_group() && self.too_far.contains(&(dest.id, link));
+        if is_too_far { DARK } else { Metric::ZERO }
     }
 }
