@@ -14,7 +14,7 @@ use super::context::turn;
 use super::steps::URGENT;
 use super::view::View;
 use crate::link::{FAILED, LAST_RESORT};
-use crate::map::{FRESH_MAP, RECENT_MAP, is_longer};
+use crate::map::is_longer;
 use crate::vector::{Urgency, is_large_gain, margin, spans_last_resort};
 use crate::{LinkId, NodeId, Span, Time};
 
@@ -23,10 +23,6 @@ use crate::{LinkId, NodeId, Span, Time};
 const ASK_AGAIN: Span = Span::millis(500);
 /// How long a route whose new path was refused room waits before it claims that room again.
 const CLAIM_AGAIN: Span = Span::secs(6);
-/// If the map shows a path that is over a quarter shorter than the best one announced, the route waits up to
-/// this long for other nodes to take and announce it. Otherwise it would start its hold on the second best
-/// path.
-const WAIT_FOR_SHORTER: Span = Span::secs(4);
 /// When a route has got worse, the neighbours often share the trouble, and look better only until they have said
 /// so. That takes a round of hellos. The route waits this long, rather than trying each of them in turn.
 const SETBACK_SPREADS_IN: Span = Span::millis(300);
@@ -110,7 +106,6 @@ impl Prospect {
         let held_for = node.vector.held_for(now, dest);
         if held_for > Span::ZERO {
             self.held_until = now + held_for;
-            node.vector.forgo(dest, best.metric);
         }
         let mut ready = (self.since + dwell).max(now + held_for);
         if settling && !fleeing {
@@ -130,14 +125,6 @@ impl Prospect {
             let due = self.since.max(self.held_until) + turn(node.me(), dest, longest);
             // Traffic may come meanwhile, and need not wait.
             ready = ready.max(due.min(now + CLAIM_AGAIN));
-        }
-        let staleness = if is_minor { RECENT_MAP } else { FRESH_MAP };
-        if careful
-            && !settling
-            && now >= ready
-            && is_longer(best.metric, 4.0 / 3.0, ingress.cx.graph(node, staleness).distance(dest))
-        {
-            ready = (self.since + WAIT_FOR_SHORTER).min(now + ASK_AGAIN);
         }
         if now < ready {
             return Some(ready);

@@ -8,11 +8,11 @@
 
 use super::Vector;
 use super::dest::{Dest, bit};
-use super::margins::{could_contend, is_large_gain, margin};
+use super::margins::is_large_gain;
 use super::shifts::News;
 use super::slots::Slot;
 use crate::link::FAILED;
-use crate::{LinkId, Metric, NodeId, Span, Time};
+use crate::{LinkId, NodeId, Span, Time};
 
 /// The length of a settling window: how long after a change of topology routes may change in spite of their
 /// holds. Noticing the change may itself take two seconds, and the network must be steady after ten.
@@ -210,17 +210,10 @@ impl Vector {
     }
 
     fn is_settling(&self, now: Time, slot: Slot) -> bool {
-        let Dest { settle_until, invited_until, inviters, metric, .. } = self.dests[slot];
-        // A path that fails for a moment and comes back offers nothing new. A small gain that was waiting for the hold
-        // before that goes on waiting.
-        let is_news = |best: Metric| {
-            self.forgone.get(&slot).is_none_or(|&it| best + margin(best) < it) || !could_contend(metric, best)
-        };
+        let Dest { settle_until, invited_until, inviters, .. } = self.dests[slot];
         now < settle_until
             || now + STALE < invited_until
-                && self
-                    .better_at(slot)
-                    .is_some_and(|(best, _)| inviters & bit(best.link) != 0 && is_news(best.metric))
+                && self.better_at(slot).is_some_and(|(best, _)| inviters & bit(best.link) != 0)
     }
 
     fn is_dark(&self, slot: Slot) -> bool {
@@ -255,13 +248,6 @@ impl Vector {
         self.excuse(now, slot).map_or(self.dests[slot].hold_until - now, |_| Span::ZERO)
     }
 
-    /// Notes that the hold keeps the route from a path with this `metric`.
-    pub fn forgo(&mut self, dest: NodeId, metric: Metric) {
-        if let Some(slot) = self.way(dest) {
-            self.forgone.entry(slot).and_modify(|it| *it = metric.min(*it)).or_insert(metric);
-        }
-    }
-
     /// Starts a whole hold from now, even if one is running.
     pub fn restart_hold(&mut self, now: Time, dest: NodeId) {
         if let Some(slot) = self.slot(dest) {
@@ -287,7 +273,6 @@ impl Vector {
                 self.firm.insert(slot, now + self.law.hold);
             }
             dest.hold_until = now + self.law.hold;
-            self.forgone.remove(&slot);
         }
     }
 

@@ -134,8 +134,6 @@ pub(crate) struct Vector {
     /// The routes that have gone round a suspect or failing link without asking for room. Until the time given,
     /// their flows may leave a full tunnel in spite of their hold.
     evaded: BTreeMap<Slot, Time>,
-    /// The least metric that the hold has kept each route from since its last change.
-    forgone: BTreeMap<Slot, Metric>,
     /// The routes that a shift has lately borne on.
     shifted: BTreeMap<Slot, shifts::News>,
     /// The routes whose hold a shift has lifted, and until when no other may.
@@ -196,7 +194,6 @@ impl Vector {
             starved: BTreeSet::new(),
             evading: BTreeMap::new(),
             evaded: BTreeMap::new(),
-            forgone: BTreeMap::new(),
             shifted: BTreeMap::new(),
             firm: BTreeMap::new(),
             doubts: BTreeMap::new(),

@@ -89,21 +89,6 @@ fn a_short_spell_of_loss_under_a_thin_load_leaves_no_limit_that_moves_later_flow
     }
 }
 
-/// The route moves to `s` at about 23 s, and `f` is a little shorter again from 30 s on.
-#[test]
-fn a_short_outage_of_a_path_that_was_waiting_for_the_hold_does_not_lift_it() {
-    let tunnels =
-        json!([tunnel("a", "f", 50), tunnel("f", "z", 50), tunnel("a", "s", 52), tunnel("s", "z", 52)]);
-    let delays = [new_delay(20.0, "a", "f", 70), new_delay(30.0, "a", "f", 50)];
-    let events = Value::from([delays, outage(50.0, 1.0, ("f", "z"))].concat());
-    let flows = json!([flow("z", "f", 1.0)]);
-    for seed in 0..8 {
-        let back = Run::new(seed, 100, Some(tunnels.clone()), flows.clone(), events.clone())
-            .times(20.0, &["route a to z", "via f"]);
-        assert!(matches!(back[..], [at] if at > 80.0), "seed {seed}: {back:?}");
-    }
-}
-
 /// Some flows spill to `c`. The others then leave the direct tunnel for `b`, until that tunnel is short again, and wide.
 #[test]
 fn detoured_flows_come_along_when_the_route_returns_at_the_end_of_its_hold() {
