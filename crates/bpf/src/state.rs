@@ -27,6 +27,8 @@ pub struct State {
     pub me: AtomicU16,
     /// When the daemon last read a packet of the host's.
     pub host_sent: AtomicU64,
+    /// The least time between the control packets that go by the socket while it sends.
+    pub witness_gap: AtomicU64,
     /// When a control packet last went to the socket for the sake of those.
     pub(crate) witnessed: AtomicU64,
     pub links: [Link; LINKS],

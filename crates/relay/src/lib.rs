@@ -21,9 +21,10 @@ use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
 use std::{io, thread};
 
+use aya::maps::{MapData, RingBuf};
 use neap_bpf::built_in::BuiltIn;
 use neap_bpf::records::{Arrival, Relayed};
-use neap_core::{LinkId, Time};
+use neap_core::{LinkId, Span, Time};
 use neap_packet::Recorder;
 use neap_plane::Plane;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
@@ -36,6 +37,10 @@ pub use self::program::{Hook, Program};
 
 /// The most records that are taken from a ring at one go. The kernel may add them as fast as they are read.
 const MOST_RECORDS: usize = 4096;
+/// A control packet wakes the forwarding thread once for so many of the host's own, and at most this often. A stall that
+/// falls between two has held up only a few packets, or briefly.
+const READS_FOR_WITNESS: u64 = 8;
+const LEAST_WITNESS_GAP: Span = Span::millis(25);
 
 /// What the threads share.
 pub struct Relay {
@@ -206,13 +211,27 @@ impl Relay {
 
     /// Says that the host is sending. The program then lets enough control packets through to show a stall.
     pub fn note_host_packets(&self, now: Time) {
-        self.program().inspect(|program| program.state.host_sent.store(now.0, Relaxed));
+        let Some(Program { state, .. }) = self.program() else { return };
+        let wanted =
+            (now - Time(state.host_sent.swap(now.0, Relaxed))).min(Span::secs(1)) * READS_FOR_WITNESS;
+        let mean = (Span(state.witness_gap.load(Relaxed)) * 7 + wanted) / 8;
+        state.witness_gap.store(mean.max(LEAST_WITNESS_GAP).0, Relaxed);
     }
 
     /// Moves the control packets from the kernel's ring into the plane's mailbox.
     pub fn post_control_packets(&self) {
-        let Some(program) = self.program() else { return };
-        let (mut ring, snapshot, mut copy) = (program.control.lock(), self.plane.snapshot.load(), Vec::new());
+        self.program().inspect(|program| self.post(&mut program.control.lock()));
+    }
+
+    /// The same, unless another thread is at it. That one may have lost its core, and data must not wait for it.
+    pub fn try_post_control_packets(&self) {
+        if let Some(mut ring) = self.program().and_then(|program| program.control.try_lock()) {
+            self.post(&mut ring);
+        }
+    }
+
+    fn post(&self, ring: &mut RingBuf<MapData>) {
+        let (snapshot, mut copy) = (self.plane.snapshot.load(), Vec::new());
         for _ in 0..MOST_RECORDS {
             let Some(record) = ring.next() else { break };
             if let Some((arrival, datagram)) = Arrival::read(&record) {

@@ -16,7 +16,6 @@ use crate::records::{Arrival, LONGEST_CONTROL, is_for_router, is_prompt};
 /// Most control packets fit a record of this many bytes.
 const SHORT: usize = 192;
 const BY_SOCKET_EVERY_US: u64 = 1_000_000;
-const WITNESS_EVERY_US: u64 = 25_000;
 
 pub fn take(arrived: &Arrived<'_>, first: u8) -> Option<Action> {
     let Arrived { link, datagram, .. } = arrived;
@@ -39,7 +38,8 @@ pub fn take(arrived: &Arrived<'_>, first: u8) -> Option<Action> {
 /// While the host sends, a few control packets go by the socket for that.
 fn is_witness(&Arrived { state, now, .. }: &Arrived<'_>) -> bool {
     let since = |time: &AtomicU64| now.saturating_sub(time.load(Relaxed));
-    let is_due = since(&state.host_sent) < BY_SOCKET_EVERY_US && since(&state.witnessed) >= WITNESS_EVERY_US;
+    let is_due = since(&state.host_sent) < BY_SOCKET_EVERY_US
+        && since(&state.witnessed) >= state.witness_gap.load(Relaxed);
     if is_due {
         state.witnessed.store(now, Relaxed);
     }

@@ -359,7 +359,7 @@ impl<'a> Worker<'a> {
         let Batch { packets, read_until } = &mut *batch;
         if packets.has_control_packets() {
             // A link's earlier ones may be in the kernel's ring.
-            relay.post_control_packets();
+            relay.try_post_control_packets();
         }
         packets.count(plane);
         read_until.iter().for_each(|&(source, until, _)| sockets.progress(source).end(until));
