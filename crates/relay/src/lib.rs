@@ -12,6 +12,7 @@
 
 mod attach;
 mod director;
+mod object;
 mod program;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -5,16 +5,15 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::Context;
-use aya::maps::{HashMap, Map, MapData, ProgramArray, RingBuf};
-use aya::programs::SchedClassifier;
-use aya::{Ebpf, EbpfLoader, VerifierLogLevel};
+use aya::maps::{HashMap, MapData, RingBuf};
 use caps::{CapSet, Capability};
 use neap_bpf::State;
 use neap_bpf::built_in::BuiltIn;
 use neap_core::LinkId;
-use neap_sys::bpf::share;
+use neap_sys::bpf::{Refusal, set_program, share};
 use parking_lot::Mutex;
+
+use crate::object::Object;
 
 /// The programs that the entry leads to, in the order of the program's `Stage`. All but the first serve built-in tunnels.
 const STAGES: [&str; 5] = ["neap_relay", "neap_from_hop", "neap_to_hop", "neap_check_run", "neap_send_run"];
@@ -32,9 +31,9 @@ pub struct Program {
 
 /// What puts the program on interfaces. The program stops working when this is dropped, wherever it is attached.
 pub struct Hook {
-    loaded: Ebpf,
+    entry: OwnedFd,
     links: HashMap<MapData, u32, u32>,
-    _while_alive: ProgramArray<MapData>,
+    _while_alive: MapData,
 }
 
 impl Program {
@@ -45,7 +44,7 @@ impl Program {
             let has = |capability| caps::has_cap(None, CapSet::Effective, capability).unwrap_or(false);
             let is_made = !error.chain().filter_map(|cause| cause.downcast_ref()).any(is_refused);
             let may_load = has(Capability::CAP_SYS_ADMIN) || has(Capability::CAP_PERFMON);
-            if may_load && (is_made || error.is::<aya::programs::ProgramError>()) {
+            if may_load && (is_made || error.is::<Refusal>()) {
                 format!("the kernel refuses the program, which needs Linux 6.6: {}", objection(&error))
             } else {
                 "BPF needs CAP_BPF, CAP_PERFMON and the bpf system call, outside any user namespace".into()
@@ -54,26 +53,16 @@ impl Program {
     }
 
     fn try_loading(links_built_in: usize) -> anyhow::Result<(Self, Hook)> {
-        let object = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program.o"));
-        let mut loaded = EbpfLoader::new()
-            .btf(None)
-            .verifier_log_level(VerifierLogLevel::DEBUG)
-            .map_max_entries("BUILT_IN", links_built_in.max(1) as u32)
-            .load(object)?;
-        let mut map = |name| loaded.take_map(name).context("the program lacks a map");
-        let Map::Array(state) = map("STATE")? else { anyhow::bail!("the state is no array") };
-        let Map::Array(built_in) = map("BUILT_IN")? else {
-            anyhow::bail!("the built-in tunnels are no array")
-        };
-        // The kernel frees this as soon as no loaded program uses it.
-        let _workspace = map("WORKSPACE")?;
-        let (control, senders) = (RingBuf::try_from(map("CONTROL")?)?, RingBuf::try_from(map("SENDERS")?)?);
-        let (links, mut while_alive) =
-            (map("DEVICES")?.try_into()?, ProgramArray::try_from(map("WHILE_ALIVE")?)?);
-        classifier(&mut loaded, "neap").load()?;
-        let mut load = |stage: usize| {
-            classifier(&mut loaded, STAGES[stage]).load()?;
-            anyhow::Ok(while_alive.set(stage as u32, classifier(&mut loaded, STAGES[stage]).fd()?, 0)?)
+        let mut object = Object::new(("BUILT_IN", links_built_in.max(1) as u32))?;
+        let [state, built_in, while_alive] =
+            ["STATE", "BUILT_IN", "WHILE_ALIVE"].map(|it| object.take_map(it));
+        let (state, built_in, while_alive) = (state?, built_in?, while_alive?);
+        let (control, senders): (RingBuf<_>, RingBuf<_>) =
+            (object.take_as("CONTROL")?, object.take_as("SENDERS")?);
+        let (links, entry) = (object.take_as("DEVICES")?, object.load("neap")?);
+        let load = |stage: usize| {
+            let program = object.load(STAGES[stage])?;
+            anyhow::Ok(set_program(while_alive.fd().as_fd(), stage as u32, program.as_fd())?)
         };
         load(0)?;
         let state: &State = &share(state.fd().as_fd(), 1)?[0];
@@ -90,7 +79,7 @@ impl Program {
         let control_file = control.as_fd().try_clone_to_owned()?;
         let program =
             Self { state, built_in, control: control.into(), control_file, senders: senders.into() };
-        Ok((program, Hook { loaded, links, _while_alive: while_alive }))
+        Ok((program, Hook { entry, links, _while_alive: while_alive }))
     }
 }
 
@@ -103,21 +92,10 @@ fn objection(error: &anyhow::Error) -> String {
         .into()
 }
 
-fn classifier<'a>(loaded: &'a mut Ebpf, name: &str) -> &'a mut SchedClassifier {
-    loaded
-        .program_mut(name)
-        .and_then(|program| program.try_into().ok())
-        .expect("the object has this classifier")
-}
-
 impl Hook {
     /// What interfaces are to run.
-    pub fn entry(&mut self) -> &SchedClassifier {
-        classifier(&mut self.loaded, "neap")
-    }
-
-    pub(crate) fn entry_file(&mut self) -> BorrowedFd<'_> {
-        self.entry().fd().expect("it has been loaded").as_fd()
+    pub fn entry_file(&self) -> BorrowedFd<'_> {
+        self.entry.as_fd()
     }
 
     /// Tells the program the link of each interface.

@@ -1,5 +1,6 @@
-//! The uses of BPF that aya does not offer: links that pass from one daemon to the next, and a map as shared memory.
+//! The uses of BPF that aya does not offer: loading without type information, links that pass from one daemon to the next, and a map as shared memory.
 
+use std::ffi::CStr;
 use std::io;
 use std::num::NonZero;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
@@ -9,6 +10,9 @@ use neap_bpf::built_in::BuiltIn;
 use nix::errno::Errno;
 use nix::sys::mman::{MapFlags, ProtFlags, mmap};
 
+const MAP_UPDATE: i32 = 2;
+const LOAD: i32 = 5;
+const TEST_RUN: i32 = 10;
 const GET_INFO: i32 = 15;
 pub(crate) const LINK_CREATE: i32 = 28;
 const LINK_UPDATE: i32 = 29;
@@ -36,6 +40,62 @@ pub(crate) fn number(file: &impl AsFd) -> u32 {
 pub(crate) fn join(first: u32, second: u32) -> u64 {
     let [first, second] = [first, second].map(u64::from);
     if cfg!(target_endian = "little") { first | second << 32 } else { first << 32 | second }
+}
+
+/// Why the kernel has not loaded a program, and the end of the verifier's log.
+#[derive(Debug, thiserror::Error)]
+#[error("{error}\n{log}")]
+pub struct Refusal {
+    error: io::Error,
+    log: String,
+}
+
+/// Loads a program for `tc`.
+pub fn load_classifier(name: &str, license: &CStr, code: &[[u8; 8]]) -> Result<OwnedFd, Refusal> {
+    let name: [u8; 16] = std::array::from_fn(|at| name.bytes().take(15).nth(at).unwrap_or(0));
+    let [start, end] = [0, 1].map(|half| u64::from_ne_bytes(name.as_chunks().0[half]));
+    let (classifier, addresses) = (3, [code.as_ptr() as u64, license.as_ptr() as u64]);
+    let load = |log: Option<&mut [u8]>| {
+        let log = log.map_or([0; 2], |log| [join(1, log.len() as u32), log.as_mut_ptr() as u64]);
+        let mut fields = [
+            [join(classifier, code.len() as u32), addresses[0]],
+            [addresses[1], log[0]],
+            [log[1], 0],
+            [start, end],
+        ];
+        // SAFETY: the command gives a descriptor. It reads the code and the licence, and writes no more than the log's size.
+        unsafe { create(LOAD, fields.as_flattened_mut()) }
+    };
+    load(None).map_err(|error| {
+        let mut log = vec![0; 1 << 12];
+        drop(load(Some(&mut log)));
+        Refusal { error, log: String::from_utf8_lossy(&log).trim_end_matches('\0').into() }
+    })
+}
+
+/// Puts a program into a map of programs.
+pub fn set_program(map: BorrowedFd<'_>, index: u32, program: BorrowedFd<'_>) -> io::Result<()> {
+    let program = number(&program);
+    let mut fields = [join(number(&map), 0), &raw const index as u64, &raw const program as u64];
+    // SAFETY: the kernel only reads the key and the value.
+    unsafe { bpf(MAP_UPDATE, &mut fields) }.map(drop)
+}
+
+/// Runs a classifier once on a frame, with this `struct __sk_buff`. Gives its verdict, and the length of the frame in `out`.
+pub fn test_run(
+    program: BorrowedFd<'_>,
+    frame: &[u8],
+    context: &[u8],
+    out: &mut [u8],
+) -> io::Result<(u32, usize)> {
+    let (sizes, data) =
+        (join(frame.len() as u32, out.len() as u32), [frame.as_ptr() as u64, out.as_mut_ptr() as u64]);
+    let context = [join(context.len() as u32, 0), context.as_ptr() as u64];
+    let mut fields = [join(number(&program), 0), sizes, data[0], data[1], 0, context[0], context[1]];
+    // SAFETY: the kernel keeps within the three sizes.
+    unsafe { bpf(TEST_RUN, &mut fields) }?;
+    let second = |field: u64| u32::from_ne_bytes(field.to_ne_bytes().as_chunks().0[1]);
+    Ok((second(fields[0]), second(fields[1]) as usize))
 }
 
 /// Runs a program on all that arrives by a device, after any that are there, until the link is closed.

@@ -7,7 +7,6 @@ mod wires;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use aya::programs::{TestRun, TestRunOptions};
 use neap_core::{Arrival, Count, LinkId, NoTraffic, NodeId, Record, Router, Span, Table, Time};
 use neap_header::{EMPTY_SLOT, Fields, Fixed, FlowLabel, Rule, SEAL_MARK, ecn};
 use neap_io::memory::{Datagram, Mail, Memory};
@@ -141,15 +140,10 @@ impl Kernel {
         let (mut context, mut out) = ([0_u32; 48], vec![0; frame.len() + 100]);
         (context[10], context[44]) = (device(link), stride as u32);
         let context = context.map(u32::to_ne_bytes);
-        let options = TestRunOptions {
-            data_in: Some(frame),
-            data_out: Some(&mut out),
-            ctx_in: Some(context.as_flattened()),
-            ..TestRunOptions::new()
-        };
-        let result = self.hook.entry().test_run(options).unwrap();
-        out.truncate(result.data_size_out as usize);
-        (result.return_value, out)
+        let (verdict, length) =
+            neap_sys::bpf::test_run(self.hook.entry_file(), frame, context.as_flattened(), &mut out).unwrap();
+        out.truncate(length);
+        (verdict, out)
     }
 
     fn relays(&mut self, link: u16, datagram: &[u8]) -> bool {

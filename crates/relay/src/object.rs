@@ -1,0 +1,54 @@
+//! Makes the maps of the compiled program, and links its parts.
+//!
+//! aya's own loader would first parse all of the kernel's type information, which the program does not use. That takes twice
+//! as long as the verifier, and doubles a small daemon's peak memory.
+
+use std::collections::BTreeMap;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+
+use anyhow::Context;
+use aya::maps::{Map, MapData};
+
+pub struct Object {
+    linked: aya_obj::Object,
+    maps: BTreeMap<String, MapData>,
+}
+
+impl Object {
+    /// The map of this name gets room for so many entries.
+    pub fn new((resized, entries): (&str, u32)) -> anyhow::Result<Self> {
+        let mut linked =
+            aya_obj::Object::parse(aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program.o")))?;
+        let (mut layouts, mut maps) = (std::mem::take(&mut linked.maps), BTreeMap::new());
+        layouts.get_mut(resized).context("the program lacks a map")?.set_max_entries(entries);
+        for (name, layout) in &layouts {
+            anyhow::ensure!(layout.data().is_empty(), "the program has constants in memory");
+            maps.insert(name.clone(), MapData::create(layout.clone(), name, None)?);
+        }
+        let code = linked.functions.keys().map(|&(section, _)| section).collect();
+        let files =
+            maps.iter().map(|(name, map)| (name.as_str(), map.fd().as_fd().as_raw_fd(), &layouts[name]));
+        linked.relocate_maps(files, &code)?;
+        linked.relocate_calls(&code)?;
+        Ok(Self { linked, maps })
+    }
+
+    /// It must stay open until the parts that use it have been loaded.
+    pub fn take_map(&mut self, name: &str) -> anyhow::Result<MapData> {
+        self.maps.remove(name).context("the program lacks a map")
+    }
+
+    pub fn take_as<T: TryFrom<Map, Error = aya::maps::MapError>>(&mut self, name: &str) -> anyhow::Result<T> {
+        Ok(Map::from_map_data(self.take_map(name)?)?.try_into()?)
+    }
+
+    pub fn load(&self, name: &str) -> anyhow::Result<OwnedFd> {
+        let program = self.linked.programs.get(name).context("the program lacks a part")?;
+        let code = &self.linked.functions[&program.function_key()].instructions;
+        let words = code.iter().map(|it| {
+            let ([a, b], [c, d, e, f]) = (it.off.to_le_bytes(), it.imm.to_le_bytes());
+            [it.code, it.src_reg() << 4 | it.dst_reg(), a, b, c, d, e, f]
+        });
+        Ok(neap_sys::bpf::load_classifier(name, &program.license, &Vec::from_iter(words))?)
+    }
+}
