@@ -123,6 +123,8 @@ impl Prospect {
         if is_minor {
             let longest = (IDLE_MOVE_GAP * node.vector.size() as u64).min(LONGEST_TURN);
             let due = self.since.max(self.held_until) + turn(node.me(), dest, longest);
+            // A late host has no time for a move that helps no traffic.
+            let due = if node.vector.is_late { Time::NEVER } else { due };
             // Traffic may come meanwhile, and need not wait.
             ready = ready.max(due.min(now + CLAIM_AGAIN));
         }
