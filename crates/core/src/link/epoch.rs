@@ -6,7 +6,7 @@ use super::busy_delay::BusyDelay;
 use super::capacity::{Arrivals, Capacity, Fullness};
 use super::channel::{SegmentReceiver, SegmentSender};
 use super::cost::{DelayCost, Met, band};
-use super::delay::Delay;
+use super::delay::{Delay, MOST_DRIFT};
 use super::grace::Asked;
 use super::liveness::{HELLO_INTERVAL, Liveness, MOST_PATIENCE};
 use super::rest::Rest;
@@ -100,10 +100,17 @@ pub(super) fn is_answer(hello: &Hello) -> bool {
 /// The round trip that a hello's echo gives, if any. The second value is the neighbour's clock at the arrival
 /// of our hello, less our clock at its departure.
 pub(super) fn round_trip(hello: &Hello, arrived: Time) -> Option<(Span, u32)> {
+    first_round_trip(hello, arrived).filter(|_| is_answer(hello))
+}
+
+/// The same for the echo that begins an epoch, which a late host may have held for seconds. All that the clocks can have
+/// drifted meanwhile is then added, since later samples mend a round trip that is too long far sooner than one too short.
+pub(super) fn first_round_trip(hello: &Hello, arrived: Time) -> Option<(Span, u32)> {
     let echo = hello.echo?;
     let whole = Span((arrived.0 as u32).wrapping_sub(echo.stamp).into());
     let held = Span(hello.stamp.wrapping_sub(echo.arrived).into());
-    (whole < LONGEST_RTT && is_answer(hello)).then(|| (whole - held, echo.arrived.wrapping_sub(echo.stamp)))
+    let drift = if is_answer(hello) { Span::ZERO } else { Span((held.0 as f64 * MOST_DRIFT) as u64) };
+    (whole < LONGEST_RTT).then(|| (whole - held + drift, echo.arrived.wrapping_sub(echo.stamp)))
 }
 
 impl Epoch {
@@ -299,5 +306,38 @@ impl Epoch {
             self.data_rate = bytes as f64 / seconds;
             self.load_marks = [newer, (now, sent, received)];
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Greeted, Link};
+    use super::*;
+    use crate::wire::Greeting;
+    use crate::{Capabilities, NodeId};
+
+    #[test]
+    fn an_echo_that_was_held_for_seconds_begins_an_epoch_whose_round_trip_is_not_too_short() {
+        let hello = Hello {
+            stamp: 2_000_000,
+            patience: Span::secs(2),
+            grace: Span::ZERO,
+            late: false,
+            stand_in: None,
+            saturated: false,
+            drained: false,
+            deaf: false,
+            host_delay: Span::ZERO,
+            overrun: false,
+            echo: Some(Echo { stamp: 0, arrived: 0, packets: 0, volume: 0, padding: None }),
+            clock: None,
+        };
+        let greeting = Greeting { node: NodeId(2), nonce: 9, echo: 7, capabilities: Capabilities::OURS };
+        let (mut link, now) = (Link::new(Time(0), 7, None, None), Time(2_010_000));
+        assert!(matches!(
+            link.greeted(now, (&greeting, Capabilities::OURS), &hello, now),
+            Greeted::EpochBegan
+        ));
+        assert_eq!(link.epoch.unwrap().delay.base(), Span::millis(11));
     }
 }

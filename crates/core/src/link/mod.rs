@@ -209,7 +209,7 @@ impl Link {
             return Greeted::Nothing;
         }
         let news = std::mem::replace(&mut self.neighbour_nonce, greeting.nonce) != greeting.nonce;
-        let sample = epoch::round_trip(hello, arrived).filter(|_| greeting.echo == self.nonce);
+        let sample = epoch::first_round_trip(hello, arrived).filter(|_| greeting.echo == self.nonce);
         if news || sample.is_some() {
             self.hello_due = self.hello_due.min(now.max(self.hello_sent + GREETING_GAP));
         }
