@@ -50,3 +50,26 @@ impl RealTime {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The clock is made up, so that only the thread's own processor time counts, however busy the machine is.
+    #[test]
+    fn a_thread_leaves_real_time_while_it_takes_half_a_core_and_returns_after_a_calm_second() {
+        let mut now = Time(0);
+        let mut thread = RealTime::new(now, true);
+        let is_permitted = thread.is_possible;
+        let mut is_real_time_after = |busy_ms, elapsed_ms| {
+            let until = neap_sys::thread_time() + Span::millis(busy_ms);
+            while neap_sys::thread_time() < until {}
+            now += Span::millis(elapsed_ms);
+            thread.review(now);
+            !scheduling::is_ordinary() && is_permitted
+        };
+        let spells = [(1, 5000), (6, 10), (0, 900), (300, 100), (1, 5000)];
+        let states = spells.map(|(busy_ms, elapsed_ms)| is_real_time_after(busy_ms, elapsed_ms));
+        assert_eq!(states, [true, false, false, false, true].map(|it| it && is_permitted));
+    }
+}
