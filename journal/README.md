@@ -148,6 +148,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Data that is read after a goodbye (bug 703)](data-behind-a-goodbye.md)
 - [AF_XDP and polling](af-xdp.md)
 - [Relaying in the kernel](relaying-in-the-kernel.md)
+- [A stand-in for a late host](a-stand-in-for-a-late-host.md)
 - [Hop messages](hop-messages.md)
 - [One signed policy](signed-policy.md)
 - [A manual in five parts](manual.md)
