@@ -19,7 +19,8 @@ impl Object {
     pub fn new((resized, entries): (&str, u32)) -> anyhow::Result<Self> {
         let mut linked =
             aya_obj::Object::parse(aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program.o")))?;
-        let (mut layouts, mut maps) = (std::mem::take(&mut linked.maps), BTreeMap::new());
+        let (mut layouts, mut maps) =
+            (BTreeMap::from_iter(std::mem::take(&mut linked.maps)), BTreeMap::new());
         layouts.get_mut(resized).context("the program lacks a map")?.set_max_entries(entries);
         for (name, layout) in &layouts {
             anyhow::ensure!(layout.data().is_empty(), "the program has constants in memory");
