@@ -80,10 +80,16 @@ impl Vector {
     /// Looks for a second node with the destination's id. Two such nodes split the network between their
     /// editions, and the nodes on the border hear both. If the same two editions are heard in two sweeps
     /// running, a clash is sent along both routes.
+    ///
+    /// A new edition may only be slow to spread. So the farther node of the two judges, and not while it awaits one itself.
     fn look_for_twin(&mut self, now: Time, slot: Slot) {
         let (id, ours) = (self.dests[slot].id, self.dests[slot].edition);
-        let differs =
-            |heard: &Heard| heard.metric.is_finite() && ![ours, Edition::UNKNOWN].contains(&heard.edition);
+        let differs = |heard: &Heard| {
+            heard.metric.is_finite()
+                && heard.metric <= self.dests[slot].metric
+                && ![ours, Edition::UNKNOWN].contains(&heard.edition)
+                && !self.fetching.contains_key(&slot)
+        };
         let Some(index) = self.row(slot).iter().position(differs).filter(|_| ours != Edition::UNKNOWN) else {
             self.sweep.disputes.remove(&slot);
             return;

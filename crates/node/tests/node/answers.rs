@@ -84,3 +84,20 @@ fn a_relay_that_keeps_stalling_is_left_and_named() {
     assert!(!named.is_empty() && named.iter().all(|name| name == "node2"), "{named:?}");
     network.until_way_is(1, 4, 3);
 }
+
+#[test]
+fn a_record_that_is_slow_to_spread_is_no_sign_of_a_duplicate() {
+    let mut network = Network::new(3, &[(1, 2), (2, 3)]);
+    network.start_all();
+    network.run_for(Span::secs(10));
+    crate::restarts::narrow(&mut network, 2, 3, 0.016, 500);
+    for round in 0..3 {
+        let networks = Vec::from_iter((1..=1000).map(|it| format!("fd01:{round}:{it}::/64")));
+        let plain = network[1].config.clone();
+        network.configure(1, &format!("announce = {networks:?}"));
+        network.reload(1);
+        network[1].config = plain;
+        network.run_for(Span::secs(40));
+        assert!(map(&mut network, 1).nodes.iter().all(|it| !it.duplicate_id));
+    }
+}
