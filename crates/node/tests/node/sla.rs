@@ -539,3 +539,23 @@ fn minutes_lack_while_the_far_end_shares_its_id() {
     network.run_for(Span::secs(120));
     assert_eq!(marked(&network), last);
 }
+
+#[test]
+fn what_a_session_loses_with_its_dead_anycast_node_is_not_booked_to_the_next() {
+    let mut network = Network::new(4, &[(1, 2), (2, 3)]);
+    network.plug_delayed(&[(2, 4, 10)]);
+    [3, 4].into_iter().for_each(|node| network.add_address(node, "10.53.0.1"));
+    network[1].sla_dir = Some(tempfile::tempdir().unwrap());
+    network.start_all();
+    network.run_for(Span::secs(30));
+    let streams = [network.stream_to(1, 3, "10.53.0.1"), network.stream(1, 4, 100)];
+    network.run_for(Span::secs(10));
+    network.crash(3);
+    network.run_for(Span::secs(15));
+    streams.into_iter().for_each(|it| network[it].next = Time::NEVER);
+    network.run_for(Span::secs(70));
+    let booked = ["node3", "node4"].map(|it| ask(&network, it).rows.remove(0));
+    assert_eq!(booked[1].lost, 0, "{booked:?}");
+    let most = booked[0].lost + booked[0].unknown_packets;
+    assert!((booked[0].lost..=most).contains(&lost(&network, streams[0])), "{booked:?}");
+}

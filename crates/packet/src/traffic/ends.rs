@@ -100,7 +100,13 @@ impl Recorder {
     #[cold]
     pub(crate) fn count_unsent(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>) {
         let (blocks, address) = (&self.traffic.blocks, packet.destination());
-        let Some(dest) = view.prefixes.lookup(address).or_else(|| blocks.lost_node(address)) else { return };
+        // An anycast connection stays with its node for a while after the address has gone to another.
+        let connection = view
+            .prefixes
+            .anycast(address)
+            .and_then(|_| self.traffic.connections.peek(self.traffic.connection_key(packet)));
+        let dest = connection.or_else(|| view.prefixes.lookup(address)).or_else(|| blocks.lost_node(address));
+        let Some(dest) = dest else { return };
         let Some(tenancy) = self.checker.whose_loss(&self.traffic.tenants, packet) else {
             return self.blocks.forbidden.push(dest);
         };
