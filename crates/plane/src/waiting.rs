@@ -244,6 +244,12 @@ pub struct Serving<'a> {
 }
 
 impl Serving<'_> {
+    /// As [`Waiting::add`], which would wait for this thread's own lock.
+    pub(crate) fn add(&mut self, now: Time, key: Key, packet: Packet, snapshot: &Snapshot) -> bool {
+        let key = self.queue.line_for(key);
+        self.waiting.insert(now, &mut self.queue, key, packet, snapshot)
+    }
+
     /// Gives `forward` the packets that are due, and those whose fate can have changed. It must leave a packet that it
     /// cannot place as it is. Returns the fates of those that have left, and the packets that have waited in vain.
     pub(crate) fn serve(

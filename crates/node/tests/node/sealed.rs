@@ -174,3 +174,23 @@ fn a_tunnel_to_version_0_4_1_stays_down_and_says_why() {
     let stream = network.stream(1, 4, 100);
     assert_eq!((network.peer(1, "to2").state, network.lost(&[stream])), (PeerState::TooOld, 0));
 }
+
+/// The relay answers the packet while it has the waiting lines locked, and that answer must itself wait for a key.
+#[test]
+fn a_packet_that_expires_after_waiting_at_a_relay_is_answered() {
+    let mut network = running(3, &[(1, 2), (2, 3)], |_| {});
+    let late = Rc::new(Cell::new(None));
+    let taken = late.clone();
+    network.wire(1, 2).drop_if(move |it| is_sealed(it) && taken.replace(Some(it.clone())).is_none());
+    let expiring = network.stream(1, 3, 4);
+    (network[expiring].ttl, network[expiring].every) = (1, Span::secs(60));
+    network.run_for(Span::millis(100));
+    network.wire(1, 2).drop_if(|_| false);
+    network.stop(3);
+    let now = network.now;
+    network.wire(1, 2).send(now, late.take().unwrap(), Span::ZERO);
+    network.run_for(Span::millis(300));
+    assert_eq!(network[expiring].errors, 0);
+    network.start(3);
+    network.until("the host is told", |network| network[expiring].errors == 1);
+}

@@ -13,11 +13,12 @@ use neap_packet::{
 
 use super::Batch;
 use crate::hops::Payload;
-use crate::line::Source;
+use crate::line::{Packet, Source};
 use crate::plane::Plane;
 use crate::snapshot::Snapshot;
 use crate::totals::bump;
 use crate::tunnel::Tunnel;
+use crate::waiting;
 
 /// Only a route with an MTU above the device's gives packets that are too long, and their loss is not the tunnel's.
 #[inline]
@@ -35,9 +36,18 @@ impl Batch {
         take: impl FnOnce(&mut Filler<'_>),
     ) -> usize {
         let snapshot = self.snapshot.take().expect("the batch has begun");
-        let mut filler =
-            Filler { plane, snapshot: &snapshot, batch: self, now, read, packets: 0, fates: None };
+        let mut filler = Filler {
+            plane,
+            snapshot: &snapshot,
+            batch: self,
+            now,
+            read,
+            packets: 0,
+            fates: None,
+            kept: Vec::new(),
+        };
         take(&mut filler);
+        filler.queue_kept(|key, packet| plane.waiting.add(now, key, packet, &snapshot));
         filler.settle_fates();
         let packets = filler.packets;
         self.snapshot = Some(snapshot);
@@ -55,6 +65,8 @@ pub struct Filler<'a> {
     packets: usize,
     /// Like packets come in runs, which are counted at once, so that threads do not fight over the counters.
     fates: Option<(Fate, usize)>,
+    /// This node's own packets that are to wait. They may be made while this thread has the lines locked, so they join later.
+    kept: Vec<(waiting::Key, Packet)>,
 }
 
 impl Filler<'_> {

@@ -83,6 +83,7 @@ impl Filler<'_> {
                 fate => fate,
             }
         });
+        self.queue_kept(|key, packet| lines.add(now, key, packet, snapshot));
         fates.into_iter().for_each(|fate| self.count(fate));
         for mut packet in expired {
             note_foreign_source(self.plane, &mut packet);
@@ -158,8 +159,16 @@ impl Filler<'_> {
         );
         let (since, until) = (self.now, self.now + RESTART_WAIT);
         let packet = Packet { since, until, fate, source, dest: Some(dest), has_arrived: false, bytes };
-        if !self.plane.waiting.add(self.now, key, packet, self.snapshot) {
-            self.count(fate);
+        self.kept.push((key, packet));
+    }
+
+    /// Gives `add` the packets that have been [kept](Self::wait_own), and counts those that it has no room for.
+    pub(super) fn queue_kept(&mut self, mut add: impl FnMut(waiting::Key, Packet) -> bool) {
+        for (key, packet) in std::mem::take(&mut self.kept) {
+            let fate = packet.fate;
+            if !add(key, packet) {
+                self.count(fate);
+            }
         }
     }
 
