@@ -18,6 +18,6 @@ A sealed packet that a relay has altered is not counted, so that relay is left l
 
 The prices of bursts were switched off and stay: flows that pause then try a narrow line again and again (`paused_flows`).
 
-**Cost.** A flow at a last resort returns within a hold of the mend, where it took up to 30 s. Where under one packet a second goes to a node, a dark path is found up to 6 s later.
+**Cost.** Without the early return from a last resort, a flow on real daemons lost 35% for 59 s after the mend, against 12 s. That was bug 987 again, so a route has that rule back. Where under one packet a second goes to a node, a dark path is found up to 6 s later.
 
 **Tests.** `dark_paths`, `last_resorts` and `sick_gateways` in `crates/node/tests/node`, with `polls_fall_with_the_traffic_that_they_watch`.

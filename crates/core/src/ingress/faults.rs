@@ -176,6 +176,8 @@ pub(super) struct Faults {
     pub known: Vec<Fault>,
     pub test: Option<Test>,
     pub next_escape: Time,
+    /// Before this time no mended path is opened early, since one lately was.
+    pub next_early_return: Time,
 }
 
 impl Faults {

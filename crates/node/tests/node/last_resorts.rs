@@ -213,18 +213,18 @@ fn assert_only_the_dark_flow_moves(passing_of_five: u32) {
 }
 
 #[test]
-fn flows_return_within_a_hold_from_a_very_lossy_path_to_one_that_is_no_longer_dark() {
+fn flows_soon_return_from_a_very_lossy_path_to_one_that_is_no_longer_dark() {
     let (mut network, stream) = with_a_thin_stream(TWO_WAYS);
     network.lose_at_random(4, 5, 0.33);
     assert!(share_lost(&mut network, stream, REPAIR * 3) < 0.02);
     darken(&mut network);
     network.wire(1, 2).drop_if(|_| false);
-    network.run_for(REPAIR * 6);
+    network.run_for(REPAIR * 3);
     assert!(share_lost(&mut network, stream, REPAIR) < 0.05, "{}", network[1].change_log);
 }
 
 #[test]
-fn a_path_that_passes_only_tests_draws_flows_from_a_last_resort_once_in_a_hold() {
+fn a_path_that_passes_only_tests_draws_flows_from_a_last_resort_early_just_once() {
     let (mut network, _) = with_a_thin_stream(TWO_WAYS);
     network.drain(4, None);
     let is_test = |it: &Datagram| {

@@ -28,6 +28,8 @@ const FULL: Metric = Metric(200_000);
 const SHRUNK: u32 = 256;
 /// The most routes that run a test at once. Together they use under half of the allowance for links in trouble.
 const MOST_TESTS: usize = 6;
+/// The least time between two returns to a path that has been dark within the minute.
+const EARLY_RETURN_EVERY: Span = Span::secs(600);
 
 impl Route {
     /// Takes the verdict on a path. Returns whether its flows have left it.
@@ -212,8 +214,25 @@ impl Route {
     /// Takes the numbers of test packets that were sent and lost since the last receipt.
     pub fn hear_test(&mut self, node: &mut View<'_>, cx: &mut Context, tally: (f64, f64)) {
         if self.faults.hear_test(node.now, tally) {
+            self.open_mended_paths(node);
             cx.testing.remove(&self.dest);
             self.publish(node);
+        }
+    }
+
+    /// Flows on a last resort do not wait a minute for a path that has passed its test. A test may pass where they would
+    /// not, so that is risked only now and then.
+    fn open_mended_paths(&mut self, node: &View<'_>) {
+        if node.now < self.faults.next_early_return {
+            return;
+        }
+        let (flows, paths) = (node.flows(self.dest), &self.paths);
+        let is_needed = |fault: &mut Fault| {
+            let mut taken = flows.iter().filter(|flow| fault.hits(flow)).filter_map(|it| paths.get(&it.path));
+            fault.mended && taken.any(|path| spans_last_resort(length(&path.steps) - length(&fault.steps)))
+        };
+        if self.faults.known.extract_if(.., is_needed).count() > 0 {
+            self.faults.next_early_return = node.now + EARLY_RETURN_EVERY;
         }
     }
 }
