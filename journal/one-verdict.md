@@ -10,7 +10,7 @@
 
 | verdict | rules |
 |---|---|
-| deleted | no room on a lossy tunnel, with its separate room for copies; the policer's window; four exceptions for very slow tunnels; gentle tests, and a ration that followed the delivered rate; the second size of padding; a second trial on tunnels with bursts; a lossy policer's exception; the allowance for a deep queue in liveness; three of the estimates of bursts; trains that grew with each miss, came sooner in doubt, or ran during congestion; more frequent ramps under a firm overload; a far host's proven rate; about ten smaller ones |
+| deleted | no room on a lossy tunnel, with its separate room for copies; the policer's window; four exceptions for very slow tunnels; gentle tests, and a ration that followed the delivered rate; a second trial on tunnels with bursts; a lossy policer's exception; the allowance for a deep queue in liveness; three of the estimates of bursts; trains that grew with each miss, came sooner in doubt, or ran during congestion; more frequent ramps under a firm overload; a far host's proven rate; about ten smaller ones |
 | replaced by a general rule | the bar for a suspected load, and its rehearsal: see [relapses](relapses.md). The train of a trial, and a limit that restarts when the load falls: see [evidence](evidence-has-ranks.md) |
 
 These were on the list to delete, and stay:
@@ -24,6 +24,7 @@ These were on the list to delete, and stay:
 | the delay of a busy link | a flow stays at 17 ms beside 6, which breaks Locality |
 | the ration | the tests keep a line of 128 kbit/s losing 1.3% for good |
 | hearsay | not tried again: [bug 927](bug-927-stored-capacity-keeps-a-line-idle.md) lost 34% for over a minute, and nothing general replaces it |
+| the second size of padding | deleted at first. On real daemons a game whose size is dropped among large packets was then drawn back in 4 cases of 4, and dark for up to 8.8 s in place of 2.2 ([bug 121](bug-121-small-packets-lost-among-large.md)) |
 | the test of a new, low limit | no promise breaks, but flows are moved from 10 to 80 ms for a minute in 1 draw of 32 |
 
 **A wrong guess.** Two rules that start ramps for TCP passed every simulated test and the search when they were off. On real daemons TCP then got 12.7 of 19.3 Mbit/s after a dip of its line, and 9.7 of 13 on a varying one. They are back, and have a test. So the simulator's silence does not show that a rule is idle.
@@ -36,7 +37,7 @@ These were on the list to delete, and stay:
 | `faults`, 600 | | 25 (1) | 29 (5) |
 | `peak`, 600 | | 187 (57) | 192 (58) |
 
-The flaps may be a real worsening. All of the rise in `hosts` is in its first 600 seeds, the traces showed no common cause, and builds that differ in one idle rule spread almost as widely. Twelve reference scenarios are alike, and `site-uplinks` has a mean excess of 0.5 ms against 1.8.
+The flaps may be a real worsening. All of the rise in `hosts` is in its first 600 seeds, the traces showed no common cause, and builds that differ in one idle rule spread almost as widely. One cause was found later: a first policer, passed on as a shift, frees every route across it. Seed 20006 of `hosts` flaps in 11 of 16 draws against 1 before, and in none without its policer. Twelve reference scenarios are alike, and `site-uplinks` has a mean excess of 0.5 ms against 1.8.
 
 One stored network is stuck in 4 of 120 draws before the change and 5 after it, although its test allows one in 400. The test passes only while its first 20 draws are clean. One cause is mended: a trial counted a sample from the tick before its pace was set. The others come from jitter.
 

@@ -107,6 +107,8 @@ pub(crate) struct Sample {
     pub filler: Tally,
     /// The mean size of the data that was lost, if any was, assuming that it was like the rest of the data.
     pub lost_size: Option<usize>,
+    /// The same, assuming that no control packet was lost.
+    pub lost_size_by_count: Option<usize>,
     /// The bytes of data and filler that were sent, over the whole uplink if the link shares one.
     pub sent: f64,
     /// How many of those bytes arrived.
@@ -129,7 +131,7 @@ impl Sample {
             padding: self.padding + later.padding,
             filler: self.filler + later.filler,
             lost_size: self.lost_size.max(later.lost_size),
-
+            lost_size_by_count: self.lost_size_by_count.max(later.lost_size_by_count),
             sent: self.sent + later.sent,
             arrived: self.arrived + later.arrived,
             own_arrived: self.own_arrived + later.own_arrived,
@@ -210,6 +212,9 @@ impl Sampler {
             padding: Tally { packets: padding, lost: padding_lost },
             filler: Tally { packets: filler, lost: filler_lost },
             lost_size: bytes_lost.filter(|_| data_lost > 0.0).map(|bytes| (bytes / data_lost) as usize),
+            lost_size_by_count: bytes_lost
+                .filter(|_| data_lost > 0.0)
+                .map(|bytes| (bytes / (lost - padding_lost - filler_lost).min(data)) as usize),
             sent: scale * bytes,
             arrived: scale * (data_arrived + (1.0 - filler_lost / filler.max(1.0)) * filler_bytes),
             own_arrived: data_arrived,
@@ -290,6 +295,13 @@ mod tests {
         let it = Tunnel::new().pass([&[96, 96, 96, 1280, 96], &[96; 4]], [1, 1], [3, 1], [0, 0]);
         assert_eq!((it.data.lost, it.lost_size, it.all.lost), (1.0, Some(1280), 3.0));
         assert_eq!(it.padding, Tally { packets: 3.0, lost: 2.0 });
+    }
+
+    #[test]
+    fn small_packets_lost_among_large_ones_are_sized_by_their_count() {
+        let sent = [&[1200; 120][..], &[288; 10]].concat();
+        let it = Tunnel::new().pass([&sent, &[1200; 120]], [1, 1], [0, 0], [0, 0]);
+        assert_eq!((it.lost_size, it.lost_size_by_count), (Some(960), Some(288)));
     }
 
     #[test]

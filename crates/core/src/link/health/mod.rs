@@ -31,6 +31,7 @@ mod onset;
 mod penalty;
 mod probing;
 mod ration;
+mod shape;
 
 pub use self::penalty::FAILED;
 pub(crate) use self::penalty::{

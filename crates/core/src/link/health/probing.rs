@@ -8,6 +8,7 @@
 
 use super::levels::{ALARMING, TOLERATED};
 use super::ration::Ration;
+use super::shape::Shape;
 use super::{ABOUT_HALF, Health};
 use crate::link::liveness::{HELLO_INTERVAL, TICK};
 use crate::link::sample::Sample;
@@ -46,8 +47,7 @@ pub(crate) enum Restraint {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Probing {
     restraint: Restraint,
-    /// The size of the next padding, as the meter counts it: the largest of the data that the present trouble has lost.
-    shape: usize,
+    shape: Shape,
     /// Data has been lost since padding last left.
     untested: bool,
     /// Over half of the data has been lost, and so many packets of data or padding have yet to pass to show that this
@@ -84,7 +84,7 @@ impl Probing {
 
     /// Makes one packet of padding of this size due at once.
     fn test(&mut self, size: usize) {
-        (self.shape, self.untested, self.padding_sent) = (size, true, Time(0));
+        (self.shape, self.untested, self.padding_sent) = (Shape::of(size), true, Time(0));
     }
 
     pub fn forget_suspicion(&mut self) {
@@ -93,12 +93,12 @@ impl Probing {
 
     /// Notes that over half of the data has just begun to be lost.
     pub fn went_dark(&mut self) {
-        self.dark_shape = Some(self.shape);
+        self.dark_shape = Some(self.shape.size());
     }
 
     /// Whether a hole that passes packets of up to this size explains the loss. If so, smaller ones are tested next.
     pub fn blames_hole(&mut self, fits: u16) -> bool {
-        let is_explained = self.shape > fits.into();
+        let is_explained = self.shape.size() > fits.into();
         if is_explained {
             (self.untested, self.alarmed, self.padding_sent) = (true, false, Time(0));
         }
@@ -123,10 +123,11 @@ impl Health {
         let (is_lossy, probing) = (self.is_lossy(), &mut self.probing);
         probing.alarmed = !is_lossy && sample.all.lost > 2.0 && sample.all.share() > ALARMING;
 
-        if let Some(size) = sample.lost_size {
+        probing.shape.hear_padding(sample.padding);
+        if sample.lost_size.is_some() {
             let is_same_trouble = probing.untested || self.padding.is_suspect() || is_lossy;
-            (probing.shape, probing.untested) =
-                (if is_same_trouble { size.max(probing.shape) } else { size }, true);
+            probing.shape.data_was_lost(sample, is_same_trouble);
+            probing.untested = true;
         }
     }
 
@@ -204,7 +205,7 @@ impl Health {
         if self.of_data.has_proven_size() {
             return 0;
         }
-        self.probing.shape.min(self.fits.map_or(usize::MAX, usize::from))
+        self.probing.shape.size().min(self.fits.map_or(usize::MAX, usize::from))
     }
 
     /// Notes padding of so many `bytes`.

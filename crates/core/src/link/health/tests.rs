@@ -174,6 +174,28 @@ fn a_steady_loss_of_large_packets_is_not_cleared_by_small_padding() {
 }
 
 #[test]
+fn padding_finds_the_size_of_small_packets_that_are_lost_among_large_ones() {
+    let mut health = Health::default();
+    for step in 0..300 {
+        let now = Time(0) + STEP * step;
+        let (pads, size) = (health.padding_due() <= now, health.shape());
+        if pads {
+            health.padding_left(now, size);
+        }
+        let padding = Tally { packets: pads.into(), lost: (pads && (250..350).contains(&size)).into() };
+        let mut sample = Sample { began: now, all: padding, padding, ..Sample::default() };
+        if !health.is_lossy() {
+            assert!(step < 10, "the link was not found lossy, or was cleared at step {step}");
+            (sample.lost_size, sample.lost_size_by_count) = (Some(960), Some(288));
+            (sample.all, sample.data) =
+                (padding + Tally { packets: 130.0, lost: 10.0 }, Tally { packets: 130.0, lost: 3.0 });
+        }
+        health.sample(now + STEP, &sample, Diagnosis::Path, false);
+    }
+    assert!(health.loss() > 0.5, "{health:?}");
+}
+
+#[test]
 fn loss_under_one_in_a_hundred_costs_nothing_and_little_padding() {
     for (loss, rate) in [(0.001, 1000.0), (0.008, 1000.0), (0.008, 10.0)] {
         let mut tunnel = Tunnel::new(&[(500, rate)]);
