@@ -19,6 +19,7 @@ A packet is sealed as it is written into the outbox or the paced queue, and open
 
 `NEAP_SEALED=1` runs the tests of whole nodes sealed. Of the 420 without a policy that ended, 34 failed. Most read or alter payloads on the wire, or need a relay of 0.4.1, but not all were examined.
 One was a fault of unsealed fleets too, which 5 of 8 other seeds showed: a question about an anycast connection was lost while its node restarted. A node's own messages now wait as its host's packets do. Three were about the paths that handshakes take.
+Two more tests never ended, which was long taken for a busy machine. It was a deadlock: a packet that left a waiting line caused a carrier, which was to wait too, while the thread still had the lines locked.
 
 ## The lab
 
