@@ -260,7 +260,8 @@ impl Peer {
             return 0;
         };
         let (was_born, before) = std::mem::replace(&mut self.counted, (born, key.used()));
-        self.counted.1 - if born == was_born { before } else { 0 }
+        // Two calls that cross can make two sessions of the same age.
+        self.counted.1.saturating_sub(if born == was_born { before } else { 0 })
     }
 
     /// Whether it needs a door, for a call of ours.
