@@ -474,21 +474,31 @@ fn holds(all: &[Bounds]) {
     }
 }
 
+/// The same for checks that are small enough to be in memory together.
+fn all_hold(all: &[Bounds]) {
+    std::thread::scope(|scope| all.chunks(1).for_each(|one| _ = scope.spawn(|| holds(one))));
+}
+
 #[test]
 fn three_nodes_never_form_a_cycle() {
-    holds(&[bounds(TRIANGLE, 2, 2), Bounds { in_flight: 2, lazy: true, ..bounds(TRIANGLE, 1, 1) }]);
+    all_hold(&[bounds(TRIANGLE, 2, 2), Bounds { in_flight: 2, lazy: true, ..bounds(TRIANGLE, 1, 1) }]);
 }
 
 #[test]
 fn four_to_six_nodes_never_form_a_cycle() {
-    holds(&[bounds(LOLLIPOP, 1, 1), bounds(TIGHT_SQUARE, 1, 1), bounds(RING, 1, 0), bounds(LONG_RING, 1, 0)]);
+    all_hold(&[
+        bounds(LOLLIPOP, 1, 1),
+        bounds(TIGHT_SQUARE, 1, 1),
+        bounds(RING, 1, 0),
+        bounds(LONG_RING, 1, 0),
+    ]);
 }
 
 #[test]
 fn a_wrong_or_late_doubt_cuts_nobody_off() {
     let all =
         [bounds(TRIANGLE, 1, 2), bounds(TRIANGLE, 2, 1), bounds(LOLLIPOP, 1, 1), bounds(TIGHT_SQUARE, 1, 1)];
-    holds(&all.map(|bounds| Bounds { doubts: true, ..bounds }));
+    all_hold(&all.map(|bounds| Bounds { doubts: true, ..bounds }));
 }
 
 #[test]
@@ -515,7 +525,7 @@ fn routes_to_a_leaf_form_no_cycle_while_its_group_opens_and_closes() {
         bounds(DIAMOND, 0, 2),
         bounds(SQUARE, 1, 0),
     ];
-    holds(&all.map(as_leaf).concat());
+    all_hold(&all.map(as_leaf).concat());
 }
 
 #[test]
