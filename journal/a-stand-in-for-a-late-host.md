@@ -24,7 +24,7 @@ In the core's test, routes leave a late host 0.59 s after its death, against 1.5
 
 **The aim of 1 s is missed.** The last suspensions are of long tunnels that were resting. They wait for news to wake them, and then for a round trip of pings.
 
-**1,000 daemons were not shown to work.** On that day's VMs the start alone took 42 and 43 s before these changes, and 34 and 48 s after them, where 438a60ac had taken 12 s on another day. The one full run started in about 58 s, and collapsed under its traffic. We have not told slower hosts from a regression between the two builds. On the shared machine, which was far busier, c3a92596 started in 18 s, and this design's forerunners in 18 to 30 s.
+**1,000 daemons were not shown to work.** On that day's VMs the start alone took 42 and 43 s before these changes, and 34 and 48 s after them, where 438a60ac had taken 12 s on another day. The one full run started in about 58 s, and collapsed under its traffic. It seems to have been those hosts: on another machine, in one pair of runs, c3a92596 started in 17.4 s and a build with these changes in 14.3 s. On the shared machine, which was far busier, c3a92596 started in 18 s, and this design's forerunners in 18 to 30 s.
 
 ## What failed
 
