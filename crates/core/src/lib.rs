@@ -54,12 +54,13 @@ pub use types::record::{Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, P
 #[cfg(feature = "rivals")]
 pub use types::rivals::CostRule;
 pub use types::rivals::Reading;
+pub use types::rule::{Metered, Rule, RuleId, Steering};
 #[cfg(feature = "sabotage")]
 pub use types::sabotage::Sabotage;
 pub use types::services::{FlowKind, Service, Services};
 pub use types::stream_meter::StreamMeter;
 pub use types::streams::{CopyCount, FlowSent, StreamCount, StreamId};
-pub use types::table::{Births, Detours, PathTest, Port, Protection, Table, Verdict};
+pub use types::table::{Births, Detours, PathTest, Port, Protection, Table, Verdict, Way};
 pub use types::units::{
     ByPriority, EpochTag, FlowId, LinkId, Metric, NodeId, PathId, PathLabel, Priority, Rate, Span, Time,
 };

@@ -52,6 +52,7 @@ fn main() {
             elastic: false,
             priority: neap_core::Priority::Normal,
             protected: false,
+            rule: <_>::default(),
             largest: 500,
             bursts: None,
             services: None,

@@ -61,7 +61,13 @@ mod tests {
     #[test]
     fn an_ended_epoch_admits_only_its_own_data_that_had_arrived_by_then() {
         let (inbound, outbound) = (EpochTag(7), EpochTag(8));
-        let port = Port { neighbour: NodeId(2), inbound, outbound, capabilities: Capabilities::OURS };
+        let port = Port {
+            neighbour: NodeId(2),
+            inbound,
+            outbound,
+            capabilities: Capabilities::OURS,
+            is_metered: false,
+        };
         let awaited = Awaited { ended: [(LinkId(1), (port, Time(100)))].into(), ..Awaited::default() };
         let admits =
             |(link, tag, at)| awaited.sender_before_goodbye(LinkId(link), ShortTag(tag), Time(at)).is_some();

@@ -202,7 +202,20 @@ fn flow(
 ) -> Flow {
     let FlowLabel { path, elastic, priority, largest, protected, services } = *label;
     let (began, bursts) = (gauge.first_seen(clock), gauge.bursts(clock.0, rate).filter(|_| !elastic));
-    Flow { dest, id, path, rate, began, elastic, priority, protected, largest, bursts, services }
+    Flow {
+        dest,
+        id,
+        path,
+        rate,
+        began,
+        elastic,
+        priority,
+        protected,
+        rule: <_>::default(),
+        largest,
+        bursts,
+        services,
+    }
 }
 
 fn sender(clock: (Nanos, Time), (&key, (gauge, ())): Entry<SenderKey, ()>, rate: Rate) -> Sender {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::steps::{crosses, links, nodes};
+use super::steps::{crosses, links, nodes, way};
 use crate::map::{Graph, Step, Tunnel};
 use crate::{Flow, FlowId, FlowKind, Metric, NodeId, PathId, PathTest, Priority, Service, Span, Time};
 
@@ -281,7 +281,12 @@ impl Faults {
 
     pub fn test(&self) -> Option<PathTest> {
         let test = self.test.as_ref()?;
-        Some(PathTest { links: links(&test.steps), flow: test.flow, or_any: test.kinds.clone() })
+        Some(PathTest {
+            links: links(&test.steps),
+            way: way(&test.steps),
+            flow: test.flow,
+            or_any: test.kinds.clone(),
+        })
     }
 
     /// Each dark path, as the nodes after this one.

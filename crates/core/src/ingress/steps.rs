@@ -1,7 +1,7 @@
 //! Questions about a path that is given as its steps.
 
 use crate::map::{Graph, Step, Tunnel};
-use crate::{LinkId, Metric, NodeId};
+use crate::{LinkId, Metric, NodeId, Way};
 
 /// A flow is urgently slow once its delay is this many times the shortest path's. The promise of Locality
 /// breaks at 2, so this leaves a margin for error.
@@ -21,4 +21,12 @@ pub(super) fn links(path: &[Step]) -> Vec<LinkId> {
 
 pub(super) fn has_loss_price(graph: &Graph, path: &[Step]) -> bool {
     path.iter().any(|step| graph.traits(step.tunnel).loss_price > Metric::ZERO)
+}
+
+pub(super) fn metered_tunnels(path: &[Step]) -> u32 {
+    path.iter().map(|step| step.cost.metered_tunnels().min(1)).sum()
+}
+
+pub(super) fn way(path: &[Step]) -> Way {
+    Way { nodes: nodes(path), metered_tunnels: metered_tunnels(path) as u8 }
 }

@@ -52,6 +52,7 @@ pub(crate) struct Epoch {
     pub padding_sent: u32,
     pub padding_received: u32,
     pub neighbour_drained: bool,
+    pub neighbour_metered: bool,
     pub neighbour_delay: Span,
     pub neighbour_saturated: bool,
     /// The neighbour has promised to send something in every tick.
@@ -136,6 +137,7 @@ impl Epoch {
             padding_sent: 0,
             padding_received: 0,
             neighbour_drained: false,
+            neighbour_metered: false,
             neighbour_delay: Span::ZERO,
             neighbour_saturated: false,
             neighbour_beats: false,
@@ -199,6 +201,7 @@ impl Epoch {
         self.liveness.hear_promise(hello.patience, asked);
         self.rest.hear_hello(now, hello.patience, is_answer(hello));
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
+        self.neighbour_metered = hello.metered;
         (self.neighbour_delay, self.neighbour_beats) = (hello.host_delay, hello.patience < MOST_PATIENCE);
         // Only the first echo of a hello that we really sent in this epoch is a sample.
         let echoed = hello.echo.and_then(|echo| {
@@ -326,6 +329,7 @@ mod tests {
             stand_in: None,
             saturated: false,
             drained: false,
+            metered: false,
             deaf: false,
             host_delay: Span::ZERO,
             overrun: false,

@@ -26,7 +26,7 @@ mod shift;
 mod slew;
 mod verdict;
 
-pub(crate) use crate::types::cost::{LAST_RESORT, SHUNNED};
+pub(crate) use crate::types::cost::{LAST_RESORT, METERED, SHUNNED};
 pub(crate) use allowance::Allowances;
 pub(crate) use capacity::Uplinks;
 pub use capacity::{BULK_SHARE, REHEARSED_FOR, Rehearsed, Shown, UNHINDERED, UplinkId, Usage};
@@ -83,6 +83,8 @@ pub(crate) struct Link {
     pub is_outdated: bool,
     pub carrier: bool,
     pub drained: bool,
+    /// This end says that the tunnel is metered.
+    pub metered: bool,
     pub capacity: Capacity,
     pub skew: Skew,
     pub observed: Observed,
@@ -220,6 +222,7 @@ impl Link {
             inbound: tag(ours, theirs),
             outbound: tag(theirs, ours),
             capabilities: greeting.capabilities,
+            is_metered: self.metered || hello.metered,
         };
         self.epoch.insert(Epoch::new(now, port, ours > theirs, rtt, outbound)).sender =
             std::mem::take(&mut self.next_sender);
@@ -371,6 +374,7 @@ impl Link {
                 grace,
                 saturated: false,
                 drained: self.drained,
+                metered: self.metered,
                 late: !is_precaution,
                 stand_in: stand_in.filter(|_| meter.takes_stand_in(id)),
                 deaf: false,
@@ -624,7 +628,12 @@ impl Link {
         } else {
             verdict.relapse_price(distance)
         };
+        let avoidance = if self.is_metered() { avoidance + METERED } else { avoidance };
         epoch.cost.total() + self.host.charge.into() + verdict.loss_price(distance) + avoidance
+    }
+
+    pub fn is_metered(&self) -> bool {
+        self.metered || self.epoch.as_ref().is_some_and(|epoch| epoch.neighbour_metered)
     }
 
     pub fn cost(&mut self, now: Time) -> Metric {
@@ -690,6 +699,7 @@ impl Link {
             shunned_for: self.relapses.shunned_for(now),
             relapsing_for: self.relapses.avoided_for(now),
             drained: self.drained || epoch.is_some_and(|epoch| epoch.neighbour_drained),
+            is_metered: self.is_metered(),
         }
     }
 }

@@ -184,7 +184,8 @@ mod tests {
             (rand_chacha::ChaCha8Rng::seed_from_u64(1), Vector::new(NodeId(1), Law::NEAP));
         let (tag, capabilities) = (EpochTag(1), Default::default());
         vector.widen();
-        let port = Port { neighbour: NodeId(2), inbound: tag, outbound: tag, capabilities };
+        let port =
+            Port { neighbour: NodeId(2), inbound: tag, outbound: tag, capabilities, is_metered: false };
         vector.link_up(Time(0), LinkId(0), port, Metric(1), Metric(1));
         let (mut reach, mut lists, mut searches) = (Reach::default(), BTreeMap::<_, Vec<_>>::new(), 0);
         for now in (0..5000).map(|second| Time(0) + Span::secs(second)) {

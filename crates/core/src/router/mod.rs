@@ -13,6 +13,7 @@ mod own_doing;
 mod receive;
 mod restarts;
 mod rotation;
+mod rules;
 mod timers;
 mod traffic;
 

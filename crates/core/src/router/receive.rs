@@ -41,7 +41,7 @@ impl Router {
         };
         epoch.confirmed = true;
         epoch.liveness.hear(arrival.at);
-        let was_drained = epoch.neighbour_drained;
+        let (was_drained, was_metered) = (epoch.neighbour_drained, epoch.neighbour_metered);
         if let Some(hello) = &packet.hello {
             link.hear_hello(hello, arrival);
             if is_gate_waiting {
@@ -77,6 +77,9 @@ impl Router {
             self.read_stream(now, id);
         }
         self.vector.counters.nonsense += u64::from(!sane);
+        if packet.hello.is_some_and(|hello| hello.metered != was_metered) {
+            self.review_metered(now, id);
+        }
         if packet.hello.is_some_and(|hello| hello.deaf) {
             self.refresh_cost(now, id);
         }
@@ -105,8 +108,8 @@ impl Router {
         if let (Greeted::EpochBegan, Some(epoch)) =
             (link.greeted(now, (greeting, required), hello, arrived), &mut link.epoch)
         {
-            // The first routes over the link must not be cheaper than its drain makes them.
-            epoch.neighbour_drained = hello.drained;
+            // The first routes over the link must not be cheaper than its drain or its meter makes them.
+            (epoch.neighbour_drained, epoch.neighbour_metered) = (hello.drained, hello.metered);
             let (port, distance) = (epoch.port, epoch.cost.distance());
             self.vector.choose(now);
             let cost = self.cost(now, id);

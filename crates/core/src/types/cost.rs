@@ -9,8 +9,15 @@ pub(crate) const LAST_RESORT: Metric = Metric(30_000_000);
 /// is longer than any real path. Unlike a full last resort, such a link may take a detour for traffic that is
 /// being lost.
 pub(crate) const SHUNNED: Metric = Metric(LAST_RESORT.0 / 2);
+/// The price of a metered tunnel, 3.75 s. It is above any delay and the price of any loss that leaves a tunnel usable, so
+/// an unmetered path that delivers always wins. A shunned or drained tunnel costs more.
+pub(crate) const METERED: Metric = Metric(SHUNNED.0 / 4);
+/// From here on a metric is that of a path which delivers little. The price of such a loss can be as high as
+/// [`METERED`], so the two cannot be told apart.
+const HARDLY_DELIVERS: Metric = Metric(16 * LAST_RESORT.0);
 
-/// How far a path is avoided whatever its delay. Two shunned links on one path count as a last resort.
+/// How far a path is avoided whatever its delay. Two shunned links on one path count as a last resort, and four
+/// metered ones as a shunned one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Tier {
     pub last_resorts: u32,
@@ -21,6 +28,7 @@ pub(crate) struct Tier {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Cost {
     pub tier: Tier,
+    pub metered_tunnels: u32,
     /// The path's delay, with the prices that compete with delay, such as that of slight loss.
     pub delay: Metric,
 }
@@ -30,10 +38,18 @@ impl Metric {
     pub(crate) fn cost(self) -> Cost {
         let halves = if self.is_finite() { self.0 / SHUNNED.0 } else { 0 };
         let tier = Tier { last_resorts: halves / 2, is_shunned: halves % 2 == 1 };
-        Cost { tier, delay: Self(self.0 - halves * SHUNNED.0) }
+        let rest = self.0 - halves * SHUNNED.0;
+        let metered_tunnels = if self < HARDLY_DELIVERS { rest / METERED.0 } else { 0 };
+        Cost { tier, metered_tunnels, delay: Self(rest - metered_tunnels * METERED.0) }
     }
 
-    /// Returns the metric without any penalties for last resorts or shunned links, and whether it had some.
+    /// How many metered tunnels a path of this length crosses. It tells apart up to three.
+    pub fn metered_tunnels(self) -> u32 {
+        self.cost().metered_tunnels
+    }
+
+    /// Returns the metric without any penalty or the price of metered tunnels, and whether it had a penalty for a last
+    /// resort or a shunned link.
     pub fn without_last_resorts(self) -> (Self, bool) {
         (self.plain(), self.cost().tier != Tier::default())
     }

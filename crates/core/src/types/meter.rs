@@ -2,7 +2,9 @@
 //! [`Waited`], they leave out control packets.
 
 use crate::wire::OUTER_HEADERS;
-use crate::{FlowId, FlowKind, LinkId, NodeId, PathId, Priority, Rate, Services, Span, StreamMeter, Time};
+use crate::{
+    FlowId, FlowKind, LinkId, NodeId, PathId, Priority, Rate, RuleId, Services, Span, StreamMeter, Time,
+};
 
 /// A node that has dropped data unread says so in its hellos for this long.
 pub const OVERRUN_TOLD_FOR: Span = Span::secs(1);
@@ -66,6 +68,8 @@ pub struct Flow {
     pub priority: Priority,
     /// Its class asks for its losses to be repaired. The rate leaves out its repair packets.
     pub protected: bool,
+    /// Flows of different rules are never counted together.
+    pub rule: RuleId,
     /// Its largest packet, sized as in [`Count`].
     pub largest: u16,
     /// Set if `rate` tells too little of what it needs. An elastic flow has none, since it adapts its bursts to the line.

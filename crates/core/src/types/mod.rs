@@ -10,6 +10,7 @@ pub mod meter;
 pub mod own_doing;
 pub mod record;
 pub mod rivals;
+pub mod rule;
 #[cfg(feature = "sabotage")]
 pub mod sabotage;
 pub mod services;

@@ -1,11 +1,13 @@
 //! The forwarding table. [`neap_header::step`] decides by it, and has the rule that loop freedom rests on.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use neap_header::step::{self, Hop, Refusal, Routes};
 
 use crate::{
-    ByPriority, Capabilities, EpochTag, FlowId, FlowKind, LinkId, NodeId, PathId, Priority, Rate, Span,
+    ByPriority, Capabilities, EpochTag, FlowId, FlowKind, LinkId, Metered, NodeId, PathId, Priority, Rate,
+    Rule, RuleId, Span, Steering,
 };
 
 /// The paths that an ingress has to one destination besides the vector's, and which of its flows take them.
@@ -24,6 +26,21 @@ pub struct Detours {
     pub test: Option<PathTest>,
     /// Without it, protected flows send no repair packets and are placed like any other.
     pub protection: Option<Protection>,
+    /// The path of every flow that has no other. It is the vector's, unless these are the detours of a [`Rule`] that
+    /// has a path of its own.
+    pub home: PathId,
+    /// More about the paths, that of the copies included. Only a bound rule's paths and metered ones are listed.
+    pub ways: Vec<(PathId, Way)>,
+    /// What the other rules allow of all this, in order, where that differs. `None` is for one that allows no path.
+    pub ruled: Vec<(RuleId, Option<Detours>)>,
+}
+
+/// Where a path's waypoints lead.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Way {
+    /// The node that each waypoint leads to. A relay may give a link's number to another tunnel at any time.
+    pub nodes: Vec<NodeId>,
+    pub metered_tunnels: u8,
 }
 
 /// Where a route's new flows of one priority start.
@@ -71,6 +88,7 @@ impl Protection {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PathTest {
     pub links: Vec<LinkId>,
+    pub way: Way,
     pub flow: Option<FlowId>,
     /// The first packet of any flow of these kinds serves as well. Short flows end before a test does.
     pub or_any: Vec<FlowKind>,
@@ -126,12 +144,15 @@ impl Detours {
         self.path(id)
     }
 
-    /// The detour of this id with its waypoints, or else the vector's path.
+    /// The detour of this id with its waypoints, or else the [home](Self::home) path.
     pub fn path(&self, id: PathId) -> (PathId, &[LinkId]) {
-        self.paths
-            .iter()
-            .find(|(known, _)| *known == id)
-            .map_or((PathId::VECTOR, &[]), |(_, links)| (id, links))
+        let find = |id| self.paths.iter().find(|(known, _)| *known == id).map(|(_, links)| (id, &links[..]));
+        find(id).or_else(|| find(self.home)).unwrap_or((PathId::VECTOR, &[]))
+    }
+
+    /// See [`Self::ways`].
+    pub fn way(&self, id: PathId) -> Option<&Way> {
+        self.ways.iter().find(|(known, _)| *known == id).map(|(_, way)| way)
     }
 }
 
@@ -145,6 +166,8 @@ pub struct Port {
     pub outbound: EpochTag,
     /// What the neighbour said in its greeting that it can do.
     pub capabilities: Capabilities,
+    /// One end or both say that the tunnel is metered.
+    pub is_metered: bool,
 }
 
 /// What to do with a data packet.
@@ -170,6 +193,8 @@ pub enum Verdict {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Entry {
     next_hop: Option<LinkId>,
+    /// On the vector's path.
+    metered_tunnels: u8,
     detours: Option<Arc<Detours>>,
 }
 
@@ -188,6 +213,8 @@ pub struct Table {
     /// Each link's pace in bytes a second, up to the last link that has been paced. Zero means that it is not paced.
     paces: Vec<u64>,
     pages: Vec<Option<Arc<Page>>>,
+    /// The caller's own rules.
+    rules: Arc<BTreeMap<RuleId, Rule>>,
     #[cfg(feature = "sabotage")]
     pub(crate) ignore_trail: bool,
 }
@@ -201,6 +228,7 @@ impl Table {
             unheard: Vec::new(),
             paces: Vec::new(),
             pages: Vec::new(),
+            rules: Arc::default(),
             #[cfg(feature = "sabotage")]
             ignore_trail: false,
         }
@@ -254,7 +282,8 @@ impl Table {
         if self.pages.len() <= id / PAGE {
             self.pages.resize(id / PAGE + 1, None);
         }
-        let empty = || Arc::new([const { Entry { next_hop: None, detours: None } }; PAGE]);
+        let empty =
+            || Arc::new([const { Entry { next_hop: None, metered_tunnels: 0, detours: None } }; PAGE]);
         &mut Arc::make_mut(self.pages[id / PAGE].get_or_insert_with(empty))[id % PAGE]
     }
 
@@ -288,6 +317,56 @@ impl Table {
     /// all flows follow the vector.
     pub fn detours(&self, dest: NodeId) -> Option<&Detours> {
         self.entry(dest)?.detours.as_deref()
+    }
+
+    /// The same for the flows of any rule.
+    #[inline]
+    pub fn steering(&self, dest: NodeId, id: RuleId) -> Steering<'_> {
+        let all = self.detours(dest);
+        if id == RuleId::OVERFLOW {
+            return Steering::Free(all);
+        }
+        let Some(rule) = self.rule(id) else { return Steering::Forbidden };
+        let own =
+            all.and_then(|all| Some(&all.ruled[all.ruled.binary_search_by_key(&id, |it| it.0).ok()?].1));
+        match own {
+            Some(Some(detours)) if rule.is_bound() => Steering::Bound(detours),
+            Some(Some(detours)) => Steering::Free(Some(detours)),
+            None if rule.follows_vector() => Steering::Free(all),
+            None if rule.admits(self.me) && rule.admits(dest) => Steering::Pending,
+            _ => Steering::Forbidden,
+        }
+    }
+
+    pub fn rule(&self, id: RuleId) -> Option<&Rule> {
+        static OVERFLOW: Rule = Rule { metered: Metered::Overflow, nodes: None };
+        static FAILURE: Rule = Rule { metered: Metered::Failure, nodes: None };
+        match id {
+            RuleId::OVERFLOW => Some(&OVERFLOW),
+            RuleId::FAILURE => Some(&FAILURE),
+            _ => self.rules.get(&id),
+        }
+    }
+
+    /// Returns whether the rules have changed.
+    pub(crate) fn set_rules(&mut self, rules: BTreeMap<RuleId, Rule>) -> bool {
+        let has_changed = *self.rules != rules;
+        self.rules = rules.into();
+        has_changed
+    }
+
+    /// How many metered tunnels the vector's path crosses. For a detour, see [`Detours::way`].
+    pub fn metered_tunnels(&self, dest: NodeId) -> u8 {
+        self.entry(dest).map_or(0, |entry| entry.metered_tunnels)
+    }
+
+    /// Returns whether the count has changed.
+    pub(crate) fn set_metered_tunnels(&mut self, dest: NodeId, count: u32) -> bool {
+        let has_changed = u32::from(self.metered_tunnels(dest)) != count;
+        if has_changed {
+            self.entry_mut(dest).metered_tunnels = count as u8;
+        }
+        has_changed
     }
 
     pub(crate) fn set_detours(&mut self, dest: NodeId, detours: Option<Detours>) {

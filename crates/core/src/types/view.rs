@@ -15,7 +15,7 @@ pub struct LinkView {
     /// The distance in each direction. It is `None` while `distance` stands for both.
     #[serde(default)]
     pub directions: Option<Directions>,
-    /// All that the link's cost has beyond its distance: other people's queues, loss, shunning and draining.
+    /// All that the link's cost has beyond its distance: other people's queues, loss, shunning, draining and being metered.
     pub price: Metric,
     /// The smoothed queueing delay towards the neighbour.
     pub queue: Span,
@@ -39,6 +39,8 @@ pub struct LinkView {
     /// How much longer the link is avoided in any way because it kept dropping, stalling or failing.
     pub relapsing_for: Span,
     pub drained: bool,
+    #[serde(default)]
+    pub is_metered: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -109,6 +109,7 @@ impl RoutingLayer {
                     inbound: EpochTag(1),
                     outbound: EpochTag(1),
                     capabilities: crate::Capabilities::OURS,
+                    is_metered: false,
                 };
                 vector.link_up(now, link, port, cost, cost);
                 vector.dests[0].scope = vector.never_transit.then_some(Scope::Member(GROUP));

@@ -80,6 +80,7 @@ mod tests {
             inbound: EpochTag(1),
             outbound: EpochTag(1),
             capabilities: crate::Capabilities::OURS,
+            is_metered: false,
         };
         vector.link_up(NOW, link, port, Metric(10), Metric(10));
         for (dest, edition) in [NodeId(2), NodeId(3)].into_iter().zip(editions.map(|it| Some(Edition(it)))) {

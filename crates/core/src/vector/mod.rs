@@ -19,6 +19,7 @@ mod lanes;
 mod margins;
 mod memento;
 mod message_queue;
+mod metered;
 mod outbox;
 mod peer;
 mod records;

@@ -132,6 +132,7 @@ impl Vector {
         if !is_done {
             self.select_own(now, slot);
         }
+        self.count_metered(slot);
     }
 
     /// Whether the route ends at this node.
@@ -292,7 +293,13 @@ mod tests {
             vector.never_transit = is_leaf;
             for link in 0..2 {
                 let (tag, capabilities) = (EpochTag(1), Capabilities::OURS);
-                let port = Port { neighbour: NodeId(2 + link), inbound: tag, outbound: tag, capabilities };
+                let port = Port {
+                    neighbour: NodeId(2 + link),
+                    inbound: tag,
+                    outbound: tag,
+                    capabilities,
+                    is_metered: false,
+                };
                 vector.widen();
                 vector.link_up(now, LinkId(link), port, Metric(10), Metric(10));
             }

@@ -138,6 +138,7 @@ mod tests {
             inbound: EpochTag(1),
             outbound: EpochTag(1),
             capabilities: crate::Capabilities::OURS,
+            is_metered: false,
         };
         vector.link_up(now, link, port, Metric(10), Metric(10));
         for dest in (3..10).map(NodeId) {

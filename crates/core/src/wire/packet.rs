@@ -30,6 +30,8 @@ const NUMBER: u8 = 7;
 const CLOCK: u8 = 1;
 /// The type of the optional item after that, which has the grace of the sender's stand-in.
 const STAND_IN: u8 = 2;
+/// The type of the last optional item, which is empty and says that the tunnel is metered.
+const METERED: u8 = 3;
 
 /// Whether a datagram is a control packet. Those start with a byte under 0x80; the rest are data.
 pub fn is_control(datagram: &[u8]) -> bool {
@@ -85,6 +87,7 @@ pub struct Hello {
     /// The sender's own traffic is queueing on the link.
     pub saturated: bool,
     pub drained: bool,
+    pub metered: bool,
     /// The sender has stopped hearing the receiver.
     pub deaf: bool,
     /// How long packets wait for a processor in the sender. The receiver compares this with its own delay,
@@ -285,6 +288,9 @@ impl Hello {
         }
         self.clock.iter().for_each(|clock| out.item(CLOCK, |out| clock.encode(out)));
         self.stand_in.iter().for_each(|&grace| out.item(STAND_IN, |out| out.push(steps(grace))));
+        if self.metered {
+            out.item(METERED, |_| {});
+        }
     }
 
     fn decode(mut body: Reader<'_>) -> Decoded<Self> {
@@ -311,12 +317,14 @@ impl Hello {
             host_delay: Span(if flags & 64 != 0 { body.varint()? } else { 0 }),
             clock: None,
             stand_in: None,
+            metered: false,
         };
         // Any other trailing bytes come from a later version, and are ignored.
         while let Ok((kind, mut item)) = body.item() {
             match kind {
                 CLOCK => hello.clock = Some(ClockState::decode(&mut item)?),
                 STAND_IN => hello.stand_in = Some(PATIENCE_STEP * item.u8()?.into()),
+                METERED => hello.metered = true,
                 _ => break,
             }
         }

@@ -18,6 +18,7 @@ fn stream_beside_a_narrow_shortcut() -> Net {
         elastic: false,
         priority: Priority::Normal,
         protected: false,
+        rule: <_>::default(),
         largest: 1000,
         bursts: None,
         services: None,

@@ -19,6 +19,7 @@ fn a_detour_whose_failure_is_never_reported_is_dropped_within_seven_seconds() {
             elastic: false,
             priority: Priority::Normal,
             protected: false,
+            rule: <_>::default(),
             largest: 1000,
             bursts: None,
             services: None,

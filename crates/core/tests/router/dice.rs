@@ -507,6 +507,7 @@ impl Dice {
                 patience: Span::millis(25) * it.up_to(255),
                 grace: Span::millis(25) * it.up_to(255),
                 stand_in: it.maybe(|it| Span::millis(25) * it.up_to(255)),
+                metered: false,
                 saturated: it.flag(),
                 drained: it.flag(),
                 overrun: it.flag(),

@@ -278,6 +278,7 @@ impl Net {
                     elastic: n == 0,
                     priority: Priority::Normal,
                     protected: false,
+                    rule: <_>::default(),
                     largest: 500,
                     bursts: None,
                     services: None,

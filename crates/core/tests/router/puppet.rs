@@ -91,6 +91,7 @@ impl Puppet {
         let (stamp, patience) = (net.now.0 as u32, Span::secs(2));
         Some(Hello {
             stand_in: None,
+            metered: false,
             stamp,
             patience,
             grace: Span::ZERO,

@@ -19,6 +19,7 @@ fn a_route_with_a_detour_has_a_quota_on_its_narrow_path() {
         elastic: false,
         priority: Priority::Normal,
         protected: false,
+        rule: <_>::default(),
         largest: 1000,
         bursts: None,
         services: None,

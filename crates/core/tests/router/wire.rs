@@ -27,6 +27,7 @@ const CLOCK: ClockState =
     ClockState { era: Era { generation: 3, founder: NODE }, shift: 9, steady: false, skewed: true };
 const HELLO: Hello = Hello {
     stand_in: None,
+    metered: false,
     stamp: 0x0a0b_0c0d,
     patience: Span::millis(200),
     grace: Span::millis(50),
@@ -174,6 +175,10 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
         (
             Packet { hello: Some(Hello { stand_in: Some(Span::millis(75)), ..HELLO }), ..beat() },
             "10 aabbccdd 02 0a 00 08 02 0a0b0c0d 02 01 03",
+        ),
+        (
+            Packet { hello: Some(Hello { metered: true, ..HELLO }), ..beat() },
+            "10 aabbccdd 02 09 00 08 02 0a0b0c0d 03 00",
         ),
         (
             Packet { greeting, ..Packet::default() },

@@ -118,6 +118,7 @@ fn flow((dest, id): FlowKey, entry: &Entry<FlowHeaders>, rate: Rate) -> Flow {
         elastic: entry.is_elastic(),
         priority: entry.class().priority(),
         protected: entry.class().is_protected(),
+        rule: <_>::default(),
         largest: entry.largest(),
         bursts: entry.bursts(rate).filter(|_| !entry.is_elastic()),
         services: (!(dest, id).is_bucket()).then(|| entry.label.tuple.services()),

@@ -313,6 +313,7 @@ mod tests {
                 elastic: false,
                 priority: crate::Priority::Normal,
                 protected: false,
+                rule: <_>::default(),
                 largest: 500,
                 bursts: None,
                 services: None,

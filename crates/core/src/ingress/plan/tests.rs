@@ -52,6 +52,7 @@ fn moves(
         elastic,
         priority: Priority::Normal,
         protected: false,
+        rule: <_>::default(),
         largest: 500,
         bursts: None,
         services: None,

@@ -143,6 +143,7 @@ impl Route {
                 elastic: false,
                 priority: Priority::Normal,
                 protected: false,
+                rule: <_>::default(),
                 largest: u16::MAX,
                 bursts: None,
                 services: None,

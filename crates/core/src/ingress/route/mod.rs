@@ -430,6 +430,7 @@ impl Route {
             metered: self.paths.iter().filter_map(|(&id, path)| path.quotas.map(|_| id)).collect(),
             test,
             protection,
+            ..Detours::default()
         });
         node.vector.set_detours(self.dest, detours);
     }

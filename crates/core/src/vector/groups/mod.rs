@@ -205,7 +205,7 @@ impl Vector {
         }
     }
 
-    fn member_slots(&self, group: NodeId) -> Vec<Slot> {
+    pub(super) fn member_slots(&self, group: NodeId) -> Vec<Slot> {
         self.groups.all[&group]
             .members
             .keys()

@@ -26,6 +26,8 @@ pub(in crate::vector) struct Group {
     pub originated: bool,
     /// It does, or once did.
     pub(super) is_local: bool,
+    /// How many metered tunnels its route crosses, as the table has it for the members.
+    pub metered_tunnels: u32,
 }
 
 /// A node's place in the groups, as this node sees it.
