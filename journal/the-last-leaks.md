@@ -36,3 +36,5 @@ The holder knows that a daemon or `neap guard` runs because each keeps its call 
 ## Listening sockets
 
 Without nftables, an exit's client with a `table` of its own had a rule for each listening port, which it learned every 5 s from `tcp_diag`. One rule for each range of ports that no call gets unasked now does that, as it already did for callers inside a range. A new server answers at once, and there is no limit of 256. The seal still refuses a call from such a port.
+
+That was wrong, and is undone. Those rules matter only where there is no seal, and there any program that bound an outside address and a port like 5000 called past the exit. Having no such rules would end the leak too, and would lock SSH out of a host whose kernel lacks nftables. So the rules are for listening ports again. Only a program that shares a listener's port, or takes it within 5 s of its closing, can call from one.

@@ -380,6 +380,22 @@ fn ssh_answers_from_outside_with_any_table_even_without_a_seal_or_a_daemon() {
 }
 
 #[test]
+fn without_the_seal_a_call_from_an_outside_address_and_a_servers_port_takes_the_exit() {
+    let _together = together();
+    let (world, _servers) = managed("table = 78");
+    until_answered(&world, &SSH);
+    world.pause(1);
+    world.unseal(1);
+    for (from, to) in [("30.0.1.9", SERVERS[0]), ("2b00:1::9", SERVERS[1])] {
+        let way = |port| world.attempt(1, &format!("ip route get {to} from {from} ipproto tcp sport {port}"));
+        assert!(way(22).unwrap().contains("dev to2"), "SSH answers from {from}");
+        for port in [21, 5000, 65000] {
+            assert!(!way(port).is_ok_and(|it| it.contains("dev to2")), "a call from {from} and {port} leaks");
+        }
+    }
+}
+
+#[test]
 fn without_the_seal_an_announced_address_is_silent_to_the_outside_and_ssh_still_answers() {
     let _together = together();
     let (world, _servers) = managed("");

@@ -1,7 +1,7 @@
 //! What the node needs of its rules.
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
 
@@ -22,8 +22,8 @@ pub struct Intent {
     pub barriers: Vec<IpNet>,
     /// The sources that the kernel picks for what goes to the sink. An IP version that has no sink has none.
     pub sink_sources: Vec<IpAddr>,
-    /// The addresses whose answers from those ports, over TCP, must pass the exit by even without a mark.
-    pub serving: Vec<IpAddr>,
+    /// The listening TCP sockets whose answers must pass the exit by even without a mark.
+    pub services: Vec<SocketAddr>,
     /// The interfaces whose packets first look in a table of [`crate::surroundings`], each with that table.
     pub to_routers: Vec<(String, u32)>,
     /// The host's routes that lie around prefixes of the overlay and lead to no peer, the longest first.

@@ -32,7 +32,12 @@ impl Intent {
         let mut bypass = if has_bypass { to_bypass(config, family) } else { Vec::new() };
         for &(network, own) in self.callers.iter().filter(|it| of_family(&it.0)) {
             let answer = Rule { from: Some(own.into()), to: Some(network), ..Rule::lookup(tables::BYPASS) };
-            bypass.extend(self.on_server_ports(answer));
+            let from = |&ports| Rule {
+                protocol: Some(IpProtocol::Tcp),
+                source_ports: Some(ports),
+                ..answer.clone()
+            };
+            bypass.extend(self.server_ports.iter().map(from));
         }
         bypass.extend(to_far_ends(&self.outer, family));
         let mut rules = Vec::new();
@@ -62,11 +67,6 @@ impl Intent {
         }
         rules.sort_by_key(|rule| (rule.priority.is_none(), rule.priority));
         rules
-    }
-
-    pub(super) fn on_server_ports(&self, rule: Rule) -> impl Iterator<Item = Rule> {
-        let tcp = Rule { protocol: Some(IpProtocol::Tcp), ..rule };
-        self.server_ports.iter().map(move |&ports| Rule { source_ports: Some(ports), ..tcp.clone() })
     }
 
     /// The rules just before the main table's own.

@@ -38,7 +38,7 @@ struct Packet {
     source_port: u16,
 }
 
-/// A client of an exit, for one IP version.
+/// A client of an exit, for one IP version. SSH listens on its outside address.
 struct Host {
     version: usize,
     table: u32,
@@ -50,7 +50,7 @@ impl Host {
     fn new(version: usize, table: u32, mut rules: Vec<Found>) -> Self {
         let addresses = vec![address(OUTSIDE[version]), address(ANNOUNCED[version])];
         let intent = Intent {
-            serving: addresses[..1].into(),
+            services: vec![(addresses[0], 22).into()],
             server_ports: vec![(1, 1023)],
             exit: Exit {
                 defaults: vec![prefix("0.0.0.0/0"), prefix("::/0")],
@@ -162,7 +162,7 @@ fn only_the_low_byte_of_a_mark_steers() {
 }
 
 #[test]
-fn without_marks_a_servers_port_answers_and_no_call_of_an_announced_address_leaks() {
+fn without_marks_a_listening_port_answers_and_no_call_of_an_announced_address_leaks() {
     for host in hosts() {
         let answer = |to| Packet { source_port: 22, ..host.between(OUTSIDE, to) };
         assert_eq!([INTERNET, OVERLAY].map(|to| host.way(answer(to))), ["uplink", "overlay"]);

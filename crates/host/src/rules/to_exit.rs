@@ -113,11 +113,15 @@ impl<'a> ToExit<'a> {
         self.intent.exit.addresses(self.family).filter(move |_| is_safe)
     }
 
-    /// The conditions that a TCP server's answers meet. No call has such a port unless it asks for one, so these keep SSH
-    /// working without nftables, where a rule for the whole address would leak.
+    /// The conditions that a listening TCP socket's answers meet.
     fn services(&self) -> impl Iterator<Item = Rule> {
-        let serving = self.intent.serving.iter().filter(|&&it| netlink::family(it.into()) == self.family);
-        serving.flat_map(|&address| self.intent.on_server_ports(from(address)))
+        let services =
+            self.intent.services.iter().filter(|it| netlink::family(it.ip().into()) == self.family);
+        services.map(|it| Rule {
+            protocol: Some(IpProtocol::Tcp),
+            source_ports: Some((it.port(), it.port())),
+            ..from(it.ip())
+        })
     }
 
     /// The conditions that a reverse-path filter's lookup meets for a datagram of a built-in tunnel. That has no mark.

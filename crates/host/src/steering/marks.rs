@@ -36,7 +36,7 @@ pub struct Marking<'a> {
     pub device: &'a str,
     /// The device's addresses, which no caller from outside is answered from.
     pub addresses: &'a [IpNet],
-    /// The addresses whose server ports have rules that pass the exit by.
+    /// The addresses whose listening ports have rules that pass the exit by.
     pub serving: Vec<IpAddr>,
     pub has_sink: bool,
     /// Whether connections are tracked. Any use of that turns it on for the whole host.
@@ -222,7 +222,7 @@ impl Marking<'_> {
             answers.extend(if_outside(&is_lost, "direct"));
             chains.push(Chain::new("direct", [mark(Rule::new(), Marks::OUTSIDE)]));
             chains.push(Chain::new("answers", answers));
-            // A call from a server's port has met the rule for those. Its packets are led back to the exit as such answers are.
+            // A call from a listening port has met that port's rule. Its packets are led back to the exit as such answers are.
             let call =
                 |it| astray.clone().opens_tcp().version(it).within(&[Field::Saddr(it)], serving_set(it));
             let calls = self

@@ -9,13 +9,14 @@
 
 mod filters;
 mod marks;
+mod services;
 mod sink;
 mod untracked;
 mod wildcards;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
@@ -36,7 +37,7 @@ use super::rules::{self, Rules};
 use super::seal::ExitTraffic;
 use crate::{settings, tables};
 
-/// No notice tells of the range of ports or of a filter's settings.
+/// No notice tells of a new listening socket, of the range of ports or of a filter's settings.
 const LOOK_EVERY: Span = Span::secs(5);
 
 /// In place of an index, this stands for the settings that new interfaces get.
@@ -81,6 +82,7 @@ pub struct Steering {
     /// It changes packets, which the kernel may refuse, and so is written as a part of its own.
     pub wildcards: Table,
     next_look: Option<Time>,
+    has_missed_services: bool,
     has_failed: bool,
 }
 
@@ -202,9 +204,16 @@ impl Steering {
         intent.fenced = fenced;
         intent.sink_sources = if places.is_empty() { Vec::new() } else { self.sink.sources() };
         let has_ipv6_sink = intent.sink_sources.iter().any(IpAddr::is_ipv6);
-        intent.serving = without_own_rule(&intent.exit, config.table, has_ipv6_sink);
+        let mut serving = without_own_rule(&intent.exit, config.table, has_ipv6_sink);
         // A call from an announced address belongs to the overlay, and no rule can tell it from an answer.
-        intent.serving.retain(|it| !intent.exit.announced.contains(it));
+        serving.retain(|it| !intent.exit.announced.contains(it));
+        match services::read(&serving, &intent.server_ports) {
+            Ok(services) => intent.services = services,
+            Err(_) if std::mem::replace(&mut self.has_missed_services, true) => {}
+            Err(error) => tracing::warn!(
+                "SSH from outside may need nftables: cannot list the listening sockets: {error}; load the kernel module tcp_diag"
+            ),
+        }
         let changes = self.rules.plan(now, netlink, config, facts.guards())?;
         self.rules.apply(netlink, changes)?;
         if places.is_empty() {
@@ -260,7 +269,7 @@ impl Steering {
             let is_outside = |it: &IpNet| is_called(&it.addr()) && exit.addresses.contains(&it.addr());
             match index == device {
                 _ if index == NEW_INTERFACES => is_awaited,
-                true => self.rules.intent.serving.iter().any(IpAddr::is_ipv4),
+                true => self.rules.intent.services.iter().any(SocketAddr::is_ipv4),
                 false => is_any_called || interfaces.addresses(index).iter().any(is_outside),
             }
         };
@@ -275,7 +284,7 @@ impl Steering {
             let own = present.original();
             let wanted = match has_callers(index) {
                 false => own,
-                // The rules for servers' ports would fail the callers that came by the exit. The daemon has checked their sources.
+                // A service's rule would fail the callers that came by the exit. The daemon has checked their sources.
                 true if self.is_daemon && index == device => present.loosened(*all),
                 // A network manager may yet make the filter strict.
                 true if is_awaited && ipv4_marks.is_empty() => present.counting_marks(),
