@@ -119,7 +119,7 @@ impl Finding {
         if endpoint
             .into_iter()
             .chain([heard.path.remote.ip().to_canonical()])
-            .any(|ip| overlay.would_nest(ip))
+            .any(|ip| overlay.has_network_around(ip))
         {
             return;
         }
@@ -145,7 +145,11 @@ impl Finding {
         let (mut calls, mut has_changed) = (Vec::new(), false);
         let is_due = now >= finder.deadline();
         for (far, link) in is_due.then(|| peers.found()).into_iter().flatten() {
-            if peers.get(link).dialer().is_some_and(|it| it.locator.ips().any(|ip| overlay.would_nest(ip))) {
+            if peers
+                .get(link)
+                .dialer()
+                .is_some_and(|it| it.locator.ips().any(|ip| overlay.has_network_around(ip)))
+            {
                 let name = cx.name(far);
                 tracing::info!(
                     "{}: closing the found tunnel, as the overlay has a network there",
@@ -188,7 +192,7 @@ impl Finding {
         });
         let all = BTreeSet::from_iter(first.into_iter().chain(named));
         calls.extend(all.into_iter().map(|(key, to)| (key, Path::to(to, LISTENING))));
-        calls.retain(|(_, path)| !overlay.would_nest(path.remote.ip().to_canonical()));
+        calls.retain(|(_, path)| !overlay.has_network_around(path.remote.ip().to_canonical()));
         if let Some(guard) = peers.handshake_guard() {
             calls
                 .into_iter()

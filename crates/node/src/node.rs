@@ -484,8 +484,8 @@ impl Node {
     }
 
     fn follow_endpoints(&mut self, now: Time) {
-        if let Some(endpoints) = self.peers.take_endpoints() {
-            self.prefixes.follow_tunnels(&mut self.cx, now, &self.peers, &self.host, endpoints);
+        if self.peers.take_endpoints() {
+            self.prefixes.follow_tunnels(&mut self.cx, now, &self.peers, &self.host);
         }
     }
 

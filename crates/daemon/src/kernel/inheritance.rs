@@ -1,7 +1,6 @@
 //! The part of the saved state that the host starts from.
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_config::{Config, PeerKind};
@@ -17,16 +16,18 @@ pub fn inheritance(state: &State, config: &Config) -> Inheritance {
         PeerKind::Encrypted { endpoint, .. } => Some(endpoint.as_ref()?.literal()?.ip()),
         PeerKind::Interface(_) => None,
     });
-    let last = state.node.peers.paths.values().map(|path| IpAddr::from(*path.remote.ip()));
-    let endpoints: BTreeSet<_> = configured.chain(last).map(|address| address.to_canonical()).collect();
+    let configured: BTreeSet<_> = configured.map(|address| address.to_canonical()).collect();
+    let last = state.node.peers.paths.values().map(|path| path.remote.ip().to_canonical());
+    let endpoints = last.chain(configured.iter().copied()).collect();
     let announced = state.node.nodes.values().flat_map(|node| Vec::from_iter(node.guards().all()));
     // The policy may be newer than the state.
     let revoked =
         config.policy.iter().flat_map(|policy| &policy.revoked_prefixes).flat_map(|(node, prefixes)| {
             prefixes.iter().copied().filter(|&it| !state.node.unguarded.contains(&(node.0, it)))
         });
+    // Only the peers that the operator has chosen, and still wants, keep a listed network from being guarded.
     let filter = Filter {
-        endpoints: state.node.endpoints().chain(endpoints.clone()).collect(),
+        endpoints: state.node.endpoints(&config.peers).map(|it| it.1).chain(configured).collect(),
         ..config.filter.clone()
     };
     let listed = config.listed_prefixes().chain(revoked).filter(|&it| filter.may_guard(it));

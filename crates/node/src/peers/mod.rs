@@ -49,6 +49,8 @@ const SCOUT_EVERY: Span = Span::millis(1);
 pub trait Overlay {
     /// Whether a tunnel's datagrams to the address would go into the overlay.
     fn would_nest(&self, address: IpAddr) -> bool;
+    /// Whether a tunnel to the address would need a way through another node's network, even one that is only guarded.
+    fn has_network_around(&self, address: IpAddr) -> bool;
     /// Whether the peer of this name is being called at the address, past the overlay's route to it.
     fn is_bypassed(&self, peer: &str, address: IpAddr) -> bool;
     /// Whether its tunnel has last worked at the address.
@@ -234,10 +236,11 @@ impl Peers {
             .ok_or_else(|| format!("there is no peer `{}`; see `neap peers`", Plain(name)))
     }
 
-    /// The addresses of the encrypted peers, if they changed since the last call.
-    pub fn take_endpoints(&mut self) -> Option<BTreeSet<IpAddr>> {
-        (self.endpoints, self.changed) = (self.addresses.take_endpoints()?, true);
-        Some(self.endpoints.clone())
+    /// Says whether the addresses of the encrypted peers have changed since the last call.
+    pub fn take_endpoints(&mut self) -> bool {
+        let Some(endpoints) = self.addresses.take_endpoints() else { return false };
+        (self.endpoints, self.changed) = (endpoints, true);
+        true
     }
 
     /// The forwarding plane's view, if it changed since the last call. Take the endpoints first.

@@ -47,8 +47,8 @@ pub struct Endpoints {
     open_to_callers: Vec<IpNet>,
     /// Where the host lets the tunnels' datagrams pass the overlay's routes and guards.
     bypassed: BTreeSet<IpNet>,
-    /// Where the last run had its peers.
-    of_last_run: BTreeSet<IpAddr>,
+    /// Where the last run had the configured peers that have had no address since, by their names.
+    of_last_run: Vec<(String, IpAddr)>,
     is_stale: bool,
 }
 
@@ -61,7 +61,7 @@ fn is_rival_answer(cx: &Context, locator: &Locator, ip: IpAddr) -> bool {
 }
 
 /// The overlay's networks around the address.
-fn networks_around(ip: IpAddr, directory: &Directory) -> impl Iterator<Item = IpNet> {
+pub fn networks_around(ip: IpAddr, directory: &Directory) -> impl Iterator<Item = IpNet> {
     outwards(ip.into())
         .filter(|&it| !is_default(it) && (directory.remembers(it) || directory.table().is_in_range(it)))
 }
@@ -72,7 +72,7 @@ pub fn enters_from_outside((peer, own): (IpAddr, IpAddr), directory: &Directory)
 }
 
 impl Endpoints {
-    pub fn new(reached: Reached, of_last_run: BTreeSet<IpAddr>) -> Self {
+    pub fn new(reached: Reached, of_last_run: Vec<(String, IpAddr)>) -> Self {
         Self {
             ends: TunnelEnds(reached.values().copied().collect()),
             reached,
@@ -81,9 +81,20 @@ impl Endpoints {
         }
     }
 
-    /// Whether the last run had a peer in the prefix. Its name may have no answer yet, and the name server be there too.
-    pub fn had_one_in(&self, prefix: IpNet, filter: &Filter) -> bool {
-        self.of_last_run.range(prefix.network()..=prefix.broadcast()).any(|&ip| !filter.is_attached(ip))
+    /// The addresses that may keep a network out of the overlay. A found tunnel has none, as it gives way.
+    ///
+    /// A peer without an address counts as being where the last run had it. Its name may have no answer yet, and the name
+    /// server be there too.
+    pub fn of_configured(&mut self, peers: &Peers) -> BTreeSet<IpAddr> {
+        let (mut addresses, mut unplaced) = (BTreeSet::new(), BTreeSet::new());
+        for (_, peer) in peers.configured() {
+            let Some(dialer) = peer.dialer() else { continue };
+            addresses.extend(dialer.locator.ips());
+            unplaced.extend(dialer.locator.ips().next().is_none().then_some(&peer.name));
+        }
+        self.of_last_run.retain(|(name, _)| unplaced.contains(name));
+        addresses.extend(self.of_last_run.iter().map(|it| it.1));
+        addresses
     }
 
     /// Has the next review give all the contested nodes.

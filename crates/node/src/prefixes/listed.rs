@@ -13,10 +13,8 @@ use crate::saved::Update;
 impl Prefixes {
     /// As with an announced prefix, one around a peer gets no new guard, but keeps the one that it has.
     fn may_guard(&self, prefix: IpNet) -> bool {
-        match self.directory.remembers(prefix) {
-            true => self.filter.may_guard(prefix) || self.filter.check(prefix) == Err(Refusal::Endpoint),
-            false => self.filter.may_guard(prefix) && !self.endpoints.had_one_in(prefix, &self.filter),
-        }
+        self.filter.may_guard(prefix)
+            || self.directory.remembers(prefix) && self.filter.check(prefix) == Err(Refusal::Endpoint)
     }
 
     /// Brings the guards in line with the policy in force, however that came to be.

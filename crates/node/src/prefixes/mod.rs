@@ -89,7 +89,7 @@ pub struct Refresh {
 impl Prefixes {
     /// `record` is this node's own.
     pub fn new(now: Time, config: &Config, record: &Record, saved: Saved) -> Self {
-        let last_endpoints = saved.endpoints().collect();
+        let last_endpoints: Vec<_> = saved.endpoints(&config.peers).collect();
         let mut directory = Directory::new(config.id);
         directory.set_record(config.id, Some(record), |_| true);
         directory.set_filter(&config.filter);
@@ -98,7 +98,10 @@ impl Prefixes {
             me: config.id,
             offered: record.clone(),
             directory,
-            filter: config.filter.clone(),
+            filter: Filter {
+                endpoints: last_endpoints.iter().map(|it| it.1).collect(),
+                ..config.filter.clone()
+            },
             forgotten: BTreeSet::new(),
             unguarded: saved.unguarded,
             must_list: true,
@@ -227,17 +230,17 @@ impl Prefixes {
         self.set_filter(cx, now, Filter { endpoints: self.filter.endpoints.clone(), ..filter });
     }
 
-    /// The tunnels have changed, and the encrypted peers now have these addresses.
-    pub fn follow_tunnels(
-        &mut self,
-        cx: &mut Context,
-        now: Time,
-        peers: &Peers,
-        host: &HostView,
-        endpoints: BTreeSet<IpAddr>,
-    ) {
-        self.review_endpoints(cx, now, peers, host);
-        self.set_filter(cx, now, Filter { endpoints, ..self.filter.clone() });
+    /// Follows the encrypted peers' addresses.
+    pub fn follow_tunnels(&mut self, cx: &mut Context, now: Time, peers: &Peers, host: &HostView) {
+        for node in
+            self.endpoints.review(cx, now, peers, &self.filter, &self.directory, &host.faults.suspended)
+        {
+            self.read_record(cx, now, node);
+        }
+        let endpoints = self.endpoints.of_configured(peers);
+        if endpoints != self.filter.endpoints {
+            self.set_filter(cx, now, Filter { endpoints, ..self.filter.clone() });
+        }
     }
 
     fn set_filter(&mut self, cx: &mut Context, now: Time, filter: Filter) {
@@ -254,14 +257,6 @@ impl Prefixes {
                 nodes.extend(before.revoked.difference(&after.revoked));
             }
             nodes.into_iter().for_each(|node| self.read_record(cx, now, node));
-        }
-    }
-
-    fn review_endpoints(&mut self, cx: &mut Context, now: Time, peers: &Peers, host: &HostView) {
-        for node in
-            self.endpoints.review(cx, now, peers, &self.filter, &self.directory, &host.faults.suspended)
-        {
-            self.read_record(cx, now, node);
         }
     }
 
@@ -440,7 +435,7 @@ impl Prefixes {
         self.directory.end_lingering(now);
         self.remember(cx, now, restarts, is_stopping);
         self.endpoints.expect_callers(cx, now, peers, &self.directory);
-        self.review_endpoints(cx, now, peers, host);
+        self.follow_tunnels(cx, now, peers, host);
         self.conflicts.review(cx, now, &self.directory);
         self.source_warnings.review(cx, now, self.directory.table());
         self.anycast.save_if_moved(cx, &self.directory);
@@ -484,6 +479,13 @@ impl Overlay for Prefixes {
         let server = self.directory.table().lookup(address).filter(|&node| node != self.me);
         let mut prefixes = server.into_iter().flat_map(|node| self.directory.prefixes(node));
         prefixes.any(|&it| it.contains(&address) && !is_default(it))
+            && !self.filter.is_attached(address)
+            && !self.directory.table().is_in_range(address.into())
+    }
+
+    fn has_network_around(&self, address: IpAddr) -> bool {
+        let own = self.directory.prefixes(self.me);
+        endpoints::networks_around(address, &self.directory).any(|it| !own.contains(&it))
             && !self.filter.is_attached(address)
             && !self.directory.table().is_in_range(address.into())
     }

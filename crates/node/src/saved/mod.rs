@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_config::PeerConfig;
 use neap_core::NodeId;
 use neap_packet::{Guards, SavedAnycast};
 use serde::{Deserialize, Serialize};
@@ -62,10 +63,12 @@ pub enum Update {
 }
 
 impl Saved {
-    /// The addresses at which the encrypted peers last were.
-    pub fn endpoints(&self) -> impl Iterator<Item = IpAddr> {
-        let last = self.peers.paths.values().map(|path| path.remote.ip().to_canonical());
-        last.chain(self.reached.values().map(|&(peer, _)| peer))
+    /// The addresses at which these peers last were, with their names. A found tunnel is not among a configuration's peers.
+    pub fn endpoints(&self, peers: &[PeerConfig]) -> impl Iterator<Item = (String, IpAddr)> {
+        peers.iter().flat_map(|PeerConfig { name, .. }| {
+            let last = self.peers.paths.get(name).map(|path| path.remote.ip().to_canonical());
+            last.into_iter().chain(self.reached.get(name).map(|it| it.0)).map(|ip| (name.clone(), ip))
+        })
     }
 
     pub fn apply(&mut self, update: Update) {

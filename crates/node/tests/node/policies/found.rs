@@ -189,8 +189,8 @@ fn the_advice_names_the_paths_that_it_could_not_measure() {
     assert!(matches!(&advice.unknown[..], [it] if it.ends_with("gone: node3 - node2")), "{advice:?}");
 }
 
-#[test]
-fn a_found_tunnel_gives_way_to_a_network_that_is_announced_around_its_far_end() {
+/// Node 2 has found a tunnel to node 3 at 10.1.0.3, and the inventory now gives the network around that to node 1.
+fn with_network_around_a_far_end() -> Fleet {
     let mut fleet = Fleet::with_found_tunnel(|fleet| {
         fleet.inventory = fleet.inventory.replace("endpoint = '192.0.2.3'", "endpoint = '10.1.0.3'");
         fleet.inventory.insert_str(0, "ranges = []\n");
@@ -198,6 +198,31 @@ fn a_found_tunnel_gives_way_to_a_network_that_is_announced_around_its_far_end() 
         fleet.hide(2);
     });
     fleet.set(1, "config.announce = ['10.1.0.0/24']");
+    fleet
+}
+
+#[test]
+fn a_found_tunnel_gives_way_to_a_network_that_is_only_listed_around_its_far_end() {
+    for is_stopped in [false, true] {
+        let mut fleet = with_network_around_a_far_end();
+        if is_stopped {
+            fleet.network.stop(2);
+        }
+        fleet.apply_on(1, "--force");
+        if is_stopped {
+            fleet.network.start(2);
+        }
+        for _ in 0..2 {
+            fleet.network.run_for(Span::secs(15));
+            assert!(fleet.network[2].guards("10.1.0.0/24"), "{is_stopped}");
+            assert_eq!(fleet.network.peers(2).len(), 1, "{is_stopped}");
+        }
+    }
+}
+
+#[test]
+fn a_found_tunnel_gives_way_to_a_network_that_is_announced_around_its_far_end() {
+    let mut fleet = with_network_around_a_far_end();
     fleet.applied("");
     fleet.copy_file(1);
     fleet.network.reload(1);
