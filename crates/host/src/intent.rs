@@ -102,6 +102,8 @@ pub struct Faults {
     pub suspended: Vec<IpNet>,
     /// Those that it announces, though it has never had a route to them.
     pub wayless: BTreeSet<IpNet>,
+    /// The host's own addresses in those. They answer even if it forwards nothing.
+    pub own_in_wayless: BTreeSet<IpAddr>,
     /// The configured table, if a rule for it is missing.
     pub unused_table: Option<u32>,
     /// Why nftables does not have the seal.

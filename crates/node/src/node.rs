@@ -552,7 +552,7 @@ impl Node {
         self.records.end_turn(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
         if self.sla.tend(&self.cx, now) {
             self.review_offer();
-            if self.sla.wayless.review(&self.cx, now, &self.host.faults.wayless)
+            if self.sla.wayless.review(&self.cx, now, &self.host.faults)
                 || self.cx.router.has_duplicate(now) != self.cx.has_duplicate(self.cx.config.id)
             {
                 self.announce_roles(now);

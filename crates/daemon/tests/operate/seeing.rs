@@ -175,6 +175,11 @@ fn so_does_one_whose_host_does_not_forward() {
         world.run(2, "ip address add 10.61.0.1/24 dev lo");
     });
     world.until("the map names it", || world.neap(1, "map").contains("no way to 10.60.0.0/24\n"));
+    // The host's own address there answers, which proves nothing of the machines behind it.
+    let _pings =
+        [1, 2].map(|it| world.spawn(1, &format!("while :; do ping -q -i 0.2 10.60.0.{it}; sleep 1; done")));
+    world.until("the sender knows", || !world.status(1).unwrap().undelivered.is_empty());
+    assert!(world.attempt(1, "ping -c1 -w5 10.60.0.1").is_ok());
     world.run(2, "sysctl -qw net.ipv4.ip_forward=1");
     world.until("all is well", || !world.neap(1, "map").contains("no way"));
 }

@@ -1,13 +1,15 @@
 //! Networks that a node announces without a way to them. Their packets reach that node, and so pass for delivered.
 //!
 //! A host may have no route to a network because it translates the addresses, and answers then come from that network.
-//! So the announcer's record names those that it has no route to and has had no packet from. A sender tells its
-//! operator once it has gone on sending to such a one for longer than an answer takes to change the record.
+//! So the announcer's record names those that it has no route to and has had no packet from, other than its own
+//! host's. A sender tells its operator once it has gone on sending to such a one for longer than an answer takes to change
+//! the record.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
 use neap_core::{NodeId, Record, Span, Time};
+use neap_host::Faults;
 
 use crate::context::Context;
 
@@ -38,7 +40,8 @@ impl Wayless {
     }
 
     /// Says whether the node's record must be [marked](Self::mark) anew.
-    pub fn review(&mut self, cx: &Context, now: Time, routeless: &BTreeSet<IpNet>) -> bool {
+    pub fn review(&mut self, cx: &Context, now: Time, faults: &Faults) -> bool {
+        let Faults { wayless: routeless, own_in_wayless, .. } = faults;
         if now < self.next_review {
             return false;
         }
@@ -51,7 +54,8 @@ impl Wayless {
         let own = wayless(cx.config.id);
         if !own.is_empty() || cx.routed.iter().any(|&it| !wayless(it).is_empty()) {
             for (node, [source, destination]) in cx.plane.traffic.flows_within(now, REVIEW_EVERY * 2) {
-                self.answering.extend(own.iter().find(|it| it.contains(&source)));
+                self.answering
+                    .extend(own.iter().find(|it| it.contains(&source) && !own_in_wayless.contains(&source)));
                 if let Some(&network) = wayless(node).iter().find(|it| it.contains(&destination)) {
                     self.in_use.entry((node, network)).or_insert([now; 2])[1] = now;
                 }
