@@ -229,7 +229,8 @@ fn a_new_policy_announces_no_suspended_exit_again() {
     world.add_uplink(2);
     let exit = "config.announce = ['0.0.0.0/0']";
     deploy(&world, true, exit);
-    world.configure(1, "accept = ['0.0.0.0/0', 'fd00:9::/64']");
+    let accept = "accept = ['0.0.0.0/0', 'fd00:9::/64']";
+    world.configure(1, accept);
     [1, 2].into_iter().for_each(|node| world.start(node));
     world.converge();
     world.until("it is used", || world.way(1, "20.0.0.1") == "overlay");
@@ -237,12 +238,14 @@ fn a_new_policy_announces_no_suspended_exit_again() {
     world.until("it withdraws", || world.way(1, "20.0.0.1") == "refused");
     let _changes = world.spawn(1, &format!("exec ip -4 monitor route >{:?}", world.path(1, "monitored")));
     deploy(&world, true, &format!("{exit}\nconfig.announce_via_default = ['10.50.0.0/24']"));
+    world.configure(1, accept);
     world.neap(1, &format!("apply {:?}", world.path(0, "out/fleet.policy")));
     world.until("the new network is served", || world.neap(1, "routes").contains("10.50.0.0/24"));
     world.neap(1, "reload");
     assert_eq!(world.status(2).unwrap().suspended, ["0.0.0.0/0".parse().unwrap()]);
     assert_eq!(world.way(1, "20.0.0.1"), "refused");
-    assert!(!world.read(1, "monitored").contains("default dev neap0"), "it was back for a moment");
+    let changes = world.read(1, "monitored");
+    assert!(!changes.contains("default dev neap0"), "it was back for a moment: {changes}");
 }
 
 /// Two neighbours with a policy, whose tunnel is VXLAN between 172.16.1.1 and 172.16.2.1 by their default routes.

@@ -568,8 +568,11 @@ impl Routes {
 
     /// Whether the prefix should have a guard, and a route into the device.
     fn wants(&self, prefix: IpNet) -> (bool, bool) {
-        if self.blocks.contains(&prefix) || self.broken.contains(&prefix) {
+        if self.blocks.contains(&prefix) {
             return (true, true);
+        }
+        if self.broken.contains(&prefix) {
+            return (self.is_guarded(prefix), self.kinds(prefix).any(Kind::is_device));
         }
         if self.split.contains(&prefix) || self.cover(prefix).is_some() {
             return (false, false);

@@ -37,6 +37,22 @@ fn a_guard_gives_way_to_a_shorter_prefix_for_as_long_as_that_is_reachable() {
     assert_eq!(fate(&routes.present, prefix), Some(Kind::Guard(0)));
 }
 
+#[test]
+fn a_guard_that_is_being_lifted_draws_nothing_however_often_it_is_touched() {
+    let [wide, inner] = ["0.0.0.0/0", "10.1.0.0/24"].map(|it| it.parse().unwrap());
+    let mut routes = Routes::new(1, MAIN_TABLE);
+    routes.set(at(0), wide, Change::Suspended);
+    routes.plan();
+    routes.set(at(1), inner, Change::Suspended);
+    for _ in 0..2 {
+        routes.set(at(1), wide, Change::Gone);
+        routes.plan();
+        assert_eq!(Vec::from_iter(routes.kinds(wide)), [Kind::Guard(0)]);
+    }
+    routes.plan();
+    assert_eq!(routes.kinds(wide).count(), 0);
+}
+
 fn host(number: u8) -> IpNet {
     IpAddr::from([10, 0, 0, number]).into()
 }
