@@ -16,3 +16,13 @@
 - **Runs over IPv4 were never relayed,** though a million test packets agreed. The program read 48 bytes of headers, of which 20 lie in another buffer in a real run. Real daemons showed it, as pairs of packets out of order.
 - **A wrong guess.** That reordering was first put down to a datagram that has passed the program and is not yet in the socket when the daemon finds that empty. The daemon now looks again before it says that it has caught up. The race is real by reading, but no run has shown it.
 - **Bug 1302** was another: a run was compared only with its first datagram's flow. Its script had 9 of 5,800 packets late before the fix, and none after, in one run each.
+
+## Why the kernel's share was low
+
+A test's floor for the kernel's share had been lowered from 90% to 50%, and in one short benchmark the kernel relayed nothing. Logging each link's state ten times a second showed three causes.
+
+1. **A key that was agreed while the program was still being loaded** was marked as one for the daemon. Only its next confirmation changed that, 4 s later. Daemons that start together and carry traffic at once lose that race, and the benchmark measured for 2 s. Now a node whose program is loading answers as if it had it. I found this in the test, and did not see the benchmark's run again.
+2. **A surge of load paces a tunnel for about 0.6 s,** and a paced tunnel is closed to the kernel. That was a tenth of the test's flow. It is by design, so the test counts from its end.
+3. **Runs** go to the daemon where they would change their kind of tunnel. That is a fifth of the test's flow at two relays. Without runs all three kernels relay 100%.
+
+The test of a dead daemon had failed once by chance. It counted all that the dead node's host sent, and that answers each hello with an ICMP error: 20 in 4 s. It now counts only UDP.

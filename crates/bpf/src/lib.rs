@@ -10,6 +10,7 @@ pub mod hop;
 #[cfg(any(bpf, clippy))]
 mod program;
 pub mod records;
+pub mod repeats;
 mod siphash;
 mod state;
 
@@ -19,9 +20,6 @@ pub use state::{Address, Counter, End, HELD, LINKS, Link, NO_LINK, State};
 pub const PORT: u16 = 6327;
 /// The firewall mark on all that Neap sends through its tunnels. It keeps to the low byte, as firewalls claim the bits above.
 pub const MARK: u32 = 78;
-/// A repeated datagram is known by its length, its last eight bytes, and so many of its first. The sender makes datagrams
-/// differ in those, so the program and the daemon must look at the same bytes.
-pub const FINGERPRINTED: usize = 160;
 /// The IPv6 and UDP headers around every datagram.
 pub const OUTER_HEADERS: usize = 48;
 /// What the meters add to that for each datagram of a built-in tunnel. It is the most that any of its formats takes.

@@ -25,6 +25,8 @@ pub struct State {
     pub clock_lead_us: AtomicI64,
     /// This node's id.
     pub me: AtomicU16,
+    /// How many [memories](crate::repeats::Memory) there are. A link has the one of its number, modulo this.
+    pub memories: AtomicU32,
     /// When the daemon last read a packet of the host's.
     pub host_sent: AtomicU64,
     /// The least time between the control packets that go by the socket while it sends.
@@ -40,8 +42,6 @@ pub struct State {
     pub(crate) ways: [WayDiversions; 2048],
     /// By a hash of the sender.
     pub(crate) tallies: [Tally; 4096],
-    /// The fingerprints of the datagrams that were relayed last.
-    pub(crate) relayed: [AtomicU64; 8192],
 }
 
 impl State {

@@ -14,7 +14,7 @@ use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT, PeerConfig, PeerKind, 
 use neap_history::Archive;
 use neap_io::socket::{self, Device, Sockets, Supervisor};
 use neap_plane::{Plane, Snapshot, Unsent};
-use neap_relay::{Attachments, Director, Loader};
+use neap_relay::{Attachments, Director, Loader, Room};
 
 use crate::change_log::ChangeLog;
 use crate::control::{Channels, ControlThread};
@@ -91,7 +91,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         plane.clone(),
         attachments,
         reason_against_kernel_relay(&config),
-        built_in_links(&config),
+        room_in_kernel(&config),
     );
     let history_dir = config.state_dir.as_ref().map(|dir| dir.join(neap_config::history_dir(config.id)));
     let history = Arc::new(Archive::new(history_dir.as_deref()));
@@ -156,13 +156,20 @@ fn reason_against_kernel_relay(config: &Config) -> Option<&'static str> {
     }
 }
 
-/// For how many links the kernel's relay gets room as built-in tunnels. It relays only sealed packets on those, and only a node
-/// that takes a policy can come to have any. The room cannot grow while the daemon runs, so there is some to spare.
-fn built_in_links(config: &Config) -> usize {
+/// The kernel relays only sealed packets on built-in tunnels, and only a node that takes a policy can come to have any. The room
+/// cannot grow while the daemon runs, so there is some to spare.
+fn room_in_kernel(config: &Config) -> Room {
     let may_seal = config.encryption.key.is_some() && config.follows_policy();
     let is_interface = |peer: &PeerConfig| matches!(peer.kind, PeerKind::Interface(_));
     let has_only_interfaces = !config.peers.is_empty() && config.peers.iter().all(is_interface);
-    if may_seal && config.transit && !has_only_interfaces { 2 * config.peers.len() + 64 } else { 0 }
+    Room {
+        built_in: if may_seal && config.transit && !has_only_interfaces {
+            2 * config.peers.len() + 64
+        } else {
+            0
+        },
+        interfaces: config.peers.iter().rposition(is_interface).unwrap_or(0) + 16,
+    }
 }
 
 /// Daemons in several network namespaces share the default path, so only a configured one is a must.

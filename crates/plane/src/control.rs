@@ -26,7 +26,9 @@ impl Fragmenter {
 impl Tunnel {
     /// Sends a control packet, at once.
     pub fn send(&self, plane: &Plane, datagram: &[u8]) {
-        let is_twin = self.repeats().is_some_and(|it| it.send(&mut datagram.to_vec()) == Likeness::Twin);
+        let is_twin = self
+            .repeats()
+            .is_some_and(|it| it.send(&mut datagram.to_vec(), Likeness::Unique, false) == Likeness::Twin);
         if !self.is_too_large(datagram.len()) && !is_twin {
             return self.send_whole(plane, datagram);
         }

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use foldhash::quality::FixedState;
 use neap_bpf::built_in::BuiltIn;
 use neap_bpf::records::{self, Relayed};
+use neap_bpf::repeats::Memory;
 use neap_bpf::{BUILT_IN_OVERHEAD, End, Link, PORT};
 use neap_core::{Arrival, Capabilities, Count, LinkId, NodeId, Priority, Table, Time, can_wait};
 use neap_header::Fixed;
@@ -44,13 +45,14 @@ impl Tunnel {
         FixedState::default().hash_one((self.serial, ends))
     }
 
-    /// Has its counts include those in `link` from now on.
-    pub fn share_counts(&self, link: &'static Link) {
+    /// Has its counts include those in `link` from now on, and shares the kernel's memory of its datagrams.
+    pub fn share(&self, link: &'static Link, memory: &'static Memory) {
         let LinkMeter { sent, received, in_kernel, .. } = &*self.meter;
         _ = (
             sent.in_kernel.set(&link.relayed_out),
             received.in_kernel.set(&link.relayed_in),
             in_kernel.set(link),
+            self.fragmenter.repeats.in_kernel.set(memory),
         );
     }
 

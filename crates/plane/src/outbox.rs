@@ -145,14 +145,15 @@ impl LinkBuffer {
         let start = self.bytes.len();
         write(&mut self.bytes);
         let datagram = &mut self.bytes[start..];
-        match if is_sealed(datagram) { Likeness::Unique } else { repeats.send(datagram).max(least) } {
+        let least = if is_sealed(datagram) { Likeness::Unique } else { least };
+        let takes_number = !is_sealed(datagram) && !tunnel.is_too_large(datagram.len() + NUMBER);
+        match repeats.send(datagram, least, takes_number) {
             Likeness::Unique => {}
-            likeness if !tunnel.is_too_large(self.bytes.len() - start + NUMBER) => {
+            likeness if takes_number => {
                 self.volume += counted_number(&self.bytes[start..]);
                 self.bytes.extend(repeats.next_number(likeness));
             }
-            Likeness::Doubtful => {}
-            Likeness::Twin => {
+            _ => {
                 let whole = self.bytes.split_off(start);
                 return tunnel
                     .cut(&whole)

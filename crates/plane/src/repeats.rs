@@ -3,82 +3,79 @@
 //! Unsealed datagrams have no numbers, so the receiver knows a repeat by its being like a recent datagram. But a program
 //! may send one packet several times, and those *twins* must all arrive. The sender therefore looks for them too, and
 //! makes them differ: by a number after the IP packet, or else by sending them as pieces, which have numbers.
-//! A packet that is sealed from end to end is like no other, and never gets a number.
+//! A sealed packet has a twin only if an earlier tunnel has repeated it unnoticed. It has no room for a number.
 //! Beats are all alike, and a lossy tunnel is measured by them, so each gets a number.
 
-use std::hash::BuildHasher;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU16, AtomicU64};
 
-use foldhash::quality::FixedState;
-use neap_bpf::FINGERPRINTED;
+use neap_bpf::repeats::{Fingerprint, Memory};
 use neap_core::wire::{Packet, Padding};
 use neap_packet::{IpPacket, contents, legacy};
 
 /// The size of a twin's number.
 pub(crate) const NUMBER: usize = 2;
-/// A repeat is found if it follows within about this many datagrams.
-const PLACES: usize = 512;
 /// Threads can make the sender miss a twin that the receiver finds, the more so in a flood of them. So this many data
 /// packets after a twin get numbers too.
 const NUMBERED_AFTER_TWIN: u16 = 4096;
-
-/// The fingerprints of the last datagrams in one direction. It takes no memory until it is used.
-#[derive(Default)]
-struct Places(OnceLock<Box<[AtomicU64; PLACES]>>);
-
-impl Places {
-    fn of(&self, fingerprint: u64) -> &AtomicU64 {
-        &self.0.get_or_init(|| Box::new([const { AtomicU64::new(0) }; _]))[fingerprint as usize % PLACES]
-    }
-}
 
 /// Whether a datagram is to be made unlike the others.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Likeness {
     #[default]
     Unique,
-    /// It follows a twin, and gets a number if there is room for one.
+    /// It follows a twin, and gets a number.
     Doubtful,
     Twin,
 }
 
 #[derive(Default)]
 pub(crate) struct Repeats {
-    /// Each place has the upper halves of two fingerprints, so that the sender forgets later than the receiver.
-    sent: Places,
-    arrived: Places,
+    /// The first serves until the kernel's relay has been loaded, and is made only when it is used.
+    own: OnceLock<Box<Memory>>,
+    pub(crate) in_kernel: OnceLock<&'static Memory>,
     doubtful: AtomicU16,
     number: AtomicU16,
 }
 
 /// Only what has a time or a count in it is compared. Other datagrams, such as the tests of a path, are alike by design.
 #[inline]
-fn fingerprint(datagram: &mut [u8]) -> Option<u64> {
+fn fingerprint(datagram: &mut [u8]) -> Option<Fingerprint> {
     let is_compared = contents(datagram).is_ok_and(|(options, _)| options.stamp().is_some())
         || Padding::tag_of(datagram).is_some()
         || Packet::begins_with_hello(datagram)
         || Packet::is_numbered_beat(datagram);
-    let last = datagram.last_chunk().copied().map(u64::from_ne_bytes);
-    let parts = (datagram.len(), last, &datagram[..datagram.len().min(FINGERPRINTED)]);
-    is_compared.then(|| FixedState::default().hash_one(parts))
+    let last = is_compared.then(|| datagram.last_chunk().copied().unwrap_or_default())?;
+    let kept = match datagram.first_chunk::<9>().copied().unwrap_or_default() {
+        [first, ..] if neap_header::is_sealed(first) => return Some(Fingerprint::of_sealed(last)),
+        [first, .., visited] if neap_header::is_data(first) => {
+            datagram.get(neap_header::options_offset(first, visited)..)?
+        }
+        _ => datagram,
+    };
+    Some(Fingerprint::of_plain(kept.len(), last, |offset, part| {
+        let bytes = kept.get(offset..).unwrap_or_default();
+        let length = bytes.len().min(part.0.len());
+        part.0[..length].copy_from_slice(&bytes[..length]);
+    }))
 }
 
 impl Repeats {
-    /// Notes a datagram that is about to leave.
+    fn memory(&self) -> &Memory {
+        self.in_kernel.get().copied().unwrap_or_else(|| self.own.get_or_init(Box::default))
+    }
+
+    /// Notes a datagram that is about to leave, and is at `least` so alike. Only one that `takes_number` can be doubtful.
     #[inline]
-    pub fn send(&self, datagram: &mut [u8]) -> Likeness {
-        let Some(fingerprint) = fingerprint(datagram) else { return Likeness::Unique };
-        let (place, half) = (self.sent.of(fingerprint), fingerprint >> 32);
-        let earlier = place.load(Relaxed);
-        place.store(earlier << 32 | half, Relaxed);
-        if earlier >> 32 == half || earlier as u32 == half as u32 {
-            return Likeness::Twin;
-        }
-        match self.doubtful.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)) {
-            Ok(_) => Likeness::Doubtful,
-            Err(_) => Likeness::Unique,
+    pub fn send(&self, datagram: &mut [u8], least: Likeness, takes_number: bool) -> Likeness {
+        let least = if least == Likeness::Doubtful && !takes_number { Likeness::Unique } else { least };
+        let Some(fingerprint) = fingerprint(datagram) else { return least };
+        let is_doubtful = || self.doubtful.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok();
+        match least.max(if takes_number && is_doubtful() { Likeness::Doubtful } else { Likeness::Unique }) {
+            Likeness::Unique if self.memory().send(fingerprint) => Likeness::Unique,
+            Likeness::Doubtful if !self.memory().is_twin(fingerprint) => Likeness::Doubtful,
+            _ => Likeness::Twin,
         }
     }
 
@@ -98,7 +95,7 @@ impl Repeats {
     /// Notes a datagram that has arrived, and says whether the tunnel has repeated it.
     #[inline]
     pub fn is_repeat(&self, datagram: &mut [u8]) -> bool {
-        fingerprint(datagram).is_some_and(|it| self.arrived.of(it).swap(it, Relaxed) == it)
+        fingerprint(datagram).is_some_and(|it| self.memory().is_repeat(it))
     }
 }
 

@@ -35,6 +35,8 @@ pub struct Director {
     written: Option<Arc<Snapshot>>,
     /// A link is to be opened as soon as its queue is empty.
     is_draining: bool,
+    /// The program was still being loaded when the director last looked.
+    was_loading: bool,
     held: BTreeSet<NodeId>,
     slots: Vec<Slot>,
     /// What keeps tunnels that are up from the kernel.
@@ -45,7 +47,16 @@ pub struct Director {
 impl Director {
     pub fn new(relay: Arc<Relay>) -> Self {
         let (held, reasons) = Default::default();
-        Self { relay, written: None, is_draining: false, held, slots: Vec::new(), reasons, packets: 0 }
+        Self {
+            relay,
+            written: None,
+            is_draining: false,
+            was_loading: false,
+            held,
+            slots: Vec::new(),
+            reasons,
+            packets: 0,
+        }
     }
 
     pub fn relay(&self) -> &Relay {
@@ -77,10 +88,17 @@ impl Director {
     /// Writes the plane's snapshot, if it is new. Call it before any packet leaves that the node has made since it
     /// published that, as a neighbour may act on the packet at once.
     pub fn follow(&mut self) {
-        let Some(state) = self.state() else { return };
-        let snapshot = self.relay.plane.snapshot.load();
-        if !self.written.as_ref().is_some_and(|written| Arc::ptr_eq(written, &snapshot)) {
+        let (is_loading, snapshot) = (self.relay.program.get().is_none(), self.relay.plane.snapshot.load());
+        if let Some(state) = self.state()
+            && !self.written.as_ref().is_some_and(|written| Arc::ptr_eq(written, &snapshot))
+        {
             self.write(state, Arc::clone(&snapshot));
+        }
+        if std::mem::replace(&mut self.was_loading, is_loading) || is_loading {
+            for tunnel in snapshot.tunnels.iter() {
+                let awaits_slots = is_loading && tunnel.link.index() < self.relay.room.built_in;
+                tunnel.session.iter().for_each(|session| session.hops.set_awaits_slots(awaits_slots));
+            }
         }
     }
 
@@ -153,7 +171,7 @@ impl Director {
                 self.collect();
                 link.clear();
                 self.slots[index] = Slot { serial: Some(tunnel.serial), ..Slot::default() };
-                tunnel.share_counts(link);
+                self.relay.program().inspect(|program| tunnel.share(link, program.memory(tunnel.link)));
             }
             let (slot, built_in) =
                 (&mut self.slots[index], tunnel.session.as_ref().and(self.relay.built_in(tunnel.link)));

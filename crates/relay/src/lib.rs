@@ -34,7 +34,7 @@ use parking_lot::{Condvar, Mutex};
 pub use self::attach::Attachments;
 use self::attach::Wanted;
 pub use self::director::Director;
-pub use self::program::{Hook, Program};
+pub use self::program::{Hook, Program, Room};
 
 /// The most records that are taken from a ring at one go. The kernel may add them as fast as they are read.
 const MOST_RECORDS: usize = 4096;
@@ -49,8 +49,7 @@ pub struct Relay {
     /// It is empty until the program has been loaded, or has the reason why it will not be.
     program: OnceLock<Result<Program, String>>,
     recorder: Mutex<Recorder>,
-    /// For how many links the program is to have room as built-in tunnels.
-    built_in: usize,
+    room: Room,
     /// It is empty until the director has seen the node's tunnels.
     wanted: Mutex<Option<Wanted>>,
     wanted_changed: Condvar,
@@ -71,7 +70,7 @@ impl Loader {
         let (sender, receiver) = mpsc::channel::<(Arc<Relay>, Attachments)>();
         let serve = move || {
             let Ok((relay, attachments)) = receiver.recv() else { return };
-            let loaded = relay.program.get().is_none().then(|| Program::load(relay.built_in));
+            let loaded = relay.program.get().is_none().then(|| Program::load(relay.room));
             give_up_perfmon();
             match loaded {
                 Some(Ok((program, hook))) => relay.serve(program, hook, &attachments),
@@ -85,18 +84,15 @@ impl Loader {
         Ok(Self(sender))
     }
 
-    /// Has the program loaded meanwhile, unless there is a reason to `refrain`. It gets room for so many links to be
-    /// `built_in` tunnels.
+    /// Has the program loaded meanwhile, unless there is a reason to `refrain`.
     pub fn start(
         self,
         plane: Arc<Plane>,
         attachments: Attachments,
         refrain: Option<&str>,
-        built_in: usize,
+        room: Room,
     ) -> Arc<Relay> {
-        let built_in = if refrain.is_some() { 0 } else { built_in.min(neap_bpf::LINKS) };
-        let relay =
-            Arc::new(Relay { built_in, ..Relay::new(plane, refrain.map(|reason| Err(reason.into()))) });
+        let relay = Arc::new(Relay { room, ..Relay::new(plane, refrain.map(|reason| Err(reason.into()))) });
         self.0.send((relay.clone(), attachments)).expect("the thread waits for this");
         relay
     }
@@ -118,7 +114,7 @@ impl Relay {
             recorder: Recorder::new(plane.traffic.clone()).into(),
             plane,
             program: program.map_or_else(OnceLock::new, OnceLock::from),
-            built_in: 0,
+            room: Room::default(),
             wanted: Mutex::default(),
             wanted_changed: Condvar::new(),
             refusals: Mutex::default(),
@@ -132,7 +128,7 @@ impl Relay {
 
     /// Whether the program may come to relay on built-in tunnels.
     pub fn has_room_for_built_in(&self) -> bool {
-        self.built_in > 0 && self.program.get().is_none_or(Result::is_ok)
+        self.room.built_in > 0 && self.program.get().is_none_or(Result::is_ok)
     }
 
     /// A built-in tunnel's part of the kernel's memory.

@@ -15,13 +15,15 @@ pub struct Object {
 }
 
 impl Object {
-    /// The map of this name gets room for so many entries.
-    pub fn new((resized, entries): (&str, u32)) -> anyhow::Result<Self> {
+    /// The maps of these names get room for so many entries.
+    pub fn new(sizes: &[(&str, usize)]) -> anyhow::Result<Self> {
         let mut linked =
             aya_obj::Object::parse(aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program.o")))?;
         let (mut layouts, mut maps) =
             (BTreeMap::from_iter(std::mem::take(&mut linked.maps)), BTreeMap::new());
-        layouts.get_mut(resized).context("the program lacks a map")?.set_max_entries(entries);
+        for &(name, entries) in sizes {
+            layouts.get_mut(name).context("the program lacks a map")?.set_max_entries(entries as u32);
+        }
         for (name, layout) in &layouts {
             anyhow::ensure!(layout.data().is_empty(), "the program has constants in memory");
             maps.insert(name.clone(), MapData::create(layout.clone(), name, None)?);

@@ -7,8 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use aya::maps::{HashMap, MapData, RingBuf};
 use caps::{CapSet, Capability};
-use neap_bpf::State;
 use neap_bpf::built_in::BuiltIn;
+use neap_bpf::repeats::Memory;
+use neap_bpf::{LINKS, State};
 use neap_core::LinkId;
 use neap_sys::bpf::{Refusal, set_program, share};
 use parking_lot::Mutex;
@@ -18,10 +19,20 @@ use crate::object::Object;
 /// The programs that the entry leads to, in the order of the program's `Stage`. All but the first serve built-in tunnels.
 const STAGES: [&str; 5] = ["neap_relay", "neap_from_hop", "neap_to_hop", "neap_check_run", "neap_send_run"];
 
+/// What the program gets room for, which cannot grow while it runs.
+#[derive(Clone, Copy, Default)]
+pub struct Room {
+    /// So many links can be built-in tunnels. One with a higher number is left to the daemon.
+    pub built_in: usize,
+    /// So many can be interfaces with a memory of their own. One with a higher number shares a memory.
+    pub interfaces: usize,
+}
+
 /// The ways to and from the loaded program.
 pub struct Program {
     pub state: &'static State,
-    /// By link. A built-in tunnel with a higher number is left to the daemon. An error says why all are.
+    memories: &'static [Memory],
+    /// By link. An error says why all built-in tunnels are left to the daemon.
     pub(crate) built_in: Result<&'static [BuiltIn], String>,
     pub(crate) control: Mutex<RingBuf<MapData>>,
     /// The same ring, for waiting on it without the lock.
@@ -37,9 +48,9 @@ pub struct Hook {
 }
 
 impl Program {
-    /// An error says what the operator can do. There is room for so many links to be `built_in` tunnels.
-    pub fn load(built_in: usize) -> Result<(Self, Hook), String> {
-        Self::try_loading(built_in).map_err(|error| {
+    /// An error says what the operator can do.
+    pub fn load(room: Room) -> Result<(Self, Hook), String> {
+        Self::try_loading(room).map_err(|error| {
             let is_refused = |cause: &io::Error| cause.kind() == io::ErrorKind::PermissionDenied;
             let has = |capability| caps::has_cap(None, CapSet::Effective, capability).unwrap_or(false);
             let is_made = !error.chain().filter_map(|cause| cause.downcast_ref()).any(is_refused);
@@ -52,8 +63,14 @@ impl Program {
         })
     }
 
-    fn try_loading(links_built_in: usize) -> anyhow::Result<(Self, Hook)> {
-        let mut object = Object::new(("BUILT_IN", links_built_in.max(1) as u32))?;
+    pub(crate) fn memory(&self, link: LinkId) -> &'static Memory {
+        &self.memories[link.index() % self.memories.len()]
+    }
+
+    fn try_loading(room: Room) -> anyhow::Result<(Self, Hook)> {
+        let (links_built_in, memories) = (room.built_in.min(LINKS), room.interfaces.clamp(1, LINKS));
+        let mut object = Object::new(&[("BUILT_IN", links_built_in.max(1)), ("REPEATS", memories)])?;
+        let repeats = object.take_map("REPEATS")?;
         let [state, built_in, while_alive] =
             ["STATE", "BUILT_IN", "WHILE_ALIVE"].map(|it| object.take_map(it));
         let (state, built_in, while_alive) = (state?, built_in?, while_alive?);
@@ -75,10 +92,18 @@ impl Program {
                     format!("the kernel refuses that part of the program: {}", objection(&error))
                 }),
         };
+        state.memories.store(memories as u32, Relaxed);
+        let memories = share(repeats.fd().as_fd(), memories)?;
         state.clock_lead_us.store(neap_sys::clock_lead_us(), Relaxed);
         let control_file = control.as_fd().try_clone_to_owned()?;
-        let program =
-            Self { state, built_in, control: control.into(), control_file, senders: senders.into() };
+        let program = Self {
+            state,
+            memories,
+            built_in,
+            control: control.into(),
+            control_file,
+            senders: senders.into(),
+        };
         Ok((program, Hook { entry, links, _while_alive: while_alive }))
     }
 }

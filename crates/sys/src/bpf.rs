@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 use neap_bpf::State;
 use neap_bpf::built_in::BuiltIn;
+use neap_bpf::repeats::Memory;
 use nix::errno::Errno;
 use nix::sys::mman::{MapFlags, ProtFlags, mmap};
 
@@ -64,7 +65,11 @@ pub fn load_classifier(name: &str, license: &CStr, code: &[[u8; 8]]) -> Result<O
             [start, end],
         ];
         // SAFETY: the command gives a descriptor. It reads the code and the licence, and writes no more than the log's size.
-        unsafe { create(LOAD, fields.as_flattened_mut()) }
+        let attempts = std::iter::repeat_with(|| unsafe { create(LOAD, fields.as_flattened_mut()) });
+        // The verifier gives up when the process is paused or traced.
+        let is_final =
+            |it: &io::Result<_>| !it.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock);
+        { attempts }.find(is_final).expect("the attempts have no end")
     };
     load(None).map_err(|error| {
         let mut log = vec![0; 1 << 12];
@@ -125,11 +130,13 @@ pub fn device_of(link: &OwnedFd) -> Option<u32> {
 pub trait Shared: private::Sealed {}
 impl Shared for State {}
 impl Shared for BuiltIn {}
+impl Shared for Memory {}
 
 mod private {
     pub trait Sealed {}
     impl Sealed for super::State {}
     impl Sealed for super::BuiltIn {}
+    impl Sealed for super::Memory {}
 }
 
 /// Maps an array with so many values, for the rest of the process's life.

@@ -139,6 +139,10 @@ impl Datagram {
         self.stride < self.length
     }
 
+    pub fn make_writable(&self) -> Option<()> {
+        self.packet.make_writable(self.start + self.length)
+    }
+
     /// Gives `each` the offset and the length of every datagram, until it fails.
     pub fn each(&self, mut each: impl FnMut(usize, usize) -> Option<()>) -> Option<()> {
         let mut offset = 0;

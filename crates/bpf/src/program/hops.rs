@@ -10,11 +10,12 @@ use neap_header::SEAL_MARK;
 
 use super::datagram::Datagram;
 use super::kernel::{self, Action, Packet, Stage};
-use super::transit::{self, DATA_PIECE, Plan};
+use super::transit::{self, DATA_PIECE, Likeness, Plan};
 use super::workspace::{MOST_COVERED, Workspace};
 use super::{Arrived, control};
 use crate::built_in::{BuiltIn, OpeningSlot, SealingSlot};
 use crate::hop::{self, FRONT};
+use crate::repeats::Fingerprint;
 use crate::state::entry;
 use crate::{End, State};
 
@@ -59,6 +60,9 @@ pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Opt
         work.begin_comparing();
         return packet.go_to(Stage::CheckRun);
     }
+    if work.plan.device != End::BUILT_IN {
+        note_for_interface(arrived, work)?;
+    }
     match opening(built_in, work).window.try_admit(loan, front.counter)? {
         true => Some(send_one(arrived, work).unwrap_or(Action::Drop)),
         // The daemon refuses it too, and counts it.
@@ -82,9 +86,8 @@ pub fn to_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Optio
     }
     work.sum_rest(&datagram, 0);
     datagram.verify()?;
-    if transit::note_new::<true>(state, &datagram, &work.plan).is_none() {
-        link.repeats.fetch_add(1, Relaxed);
-        return Some(Action::Drop);
+    if transit::note::<true>(arrived, &work.plan)? == Likeness::Repeat {
+        return Some(transit::drop_repeat(link));
     }
     Some(send_one(arrived, work).unwrap_or(Action::Drop))
 }
@@ -95,6 +98,14 @@ fn follows_pause(built_in: &BuiltIn, index: u32, now: u64) -> bool {
     let last = built_in.last_message.load(Relaxed);
     built_in.last_message.store(u64::from(index) << 32 | now & 0xffff_ffff, Relaxed);
     (last >> 32) as u32 != index && (now as u32).wrapping_sub(last as u32) > PAUSE_US
+}
+
+/// Remembers a packet that is to leave by an interface. It fails for a twin, which only the daemon can make differ.
+#[inline(never)]
+fn note_for_interface(&Arrived { state, datagram, .. }: &Arrived<'_>, work: &Workspace) -> Option<()> {
+    let last = datagram.packet.get(datagram.start + FRONT + usize::from(work.heads[0].front.length) - 8)?;
+    let onto = kernel::memory(state, work.plan.sender.link.into())?;
+    (!work.plan.is_unique() || onto.send(Fingerprint::of_sealed(last))).then_some(())
 }
 
 fn opening<'a>(built_in: &'a BuiltIn, work: &Workspace) -> &'a OpeningSlot {
@@ -200,7 +211,7 @@ fn send(arrived: &Arrived<'_>, work: &mut Workspace, length: usize, sum: u64) ->
 fn resume<'a>(state: &'a State, datagram: &'a mut Datagram, work: &Workspace) -> Option<Arrived<'a>> {
     datagram.read()?;
     let (number, from, now) = (work.passage.link, End::unpack(work.passage.from), work.passage.now);
-    Some(Arrived { state, link: state.link(number)?, from, datagram, now })
+    Some(Arrived { state, number, link: state.link(number)?, from, datagram, now })
 }
 
 pub fn check_run(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {
@@ -217,7 +228,7 @@ pub fn check_run(state: &State, packet: Packet, work: &mut Workspace) -> Option<
             is_new(work, next - 1)?;
             if next >= datagram.count() {
                 (work.passage.longest <= onto.limit.load(Relaxed) as usize).then_some(())?;
-                packet.make_writable(datagram.start + datagram.length)?;
+                datagram.make_writable()?;
                 work.passage.done = 0;
                 return packet.go_to(Stage::SendRun);
             }

@@ -4,11 +4,13 @@
 
 use core::mem::transmute;
 use core::ptr;
+use core::sync::atomic::Ordering::Relaxed;
 
 use super::hops;
 use super::workspace::Workspace;
 use crate::built_in::BuiltIn;
 use crate::records::Arrival;
+use crate::repeats::Memory;
 use crate::{LINKS, State};
 
 /// What becomes of a packet, as `tc` numbers it.
@@ -45,10 +47,13 @@ const MAPPABLE: u32 = 1 << 10;
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "maps")]
 static mut STATE: Map = Map([ARRAY, 4, size_of::<State>() as u32, 1, MAPPABLE]);
-/// By link. The loader sets its capacity.
+/// These two are by link. The loader sets their capacities.
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "maps")]
 static mut BUILT_IN: Map = Map([ARRAY, 4, size_of::<BuiltIn>() as u32, 1, MAPPABLE]);
+#[unsafe(no_mangle)]
+#[unsafe(link_section = "maps")]
+static mut REPEATS: Map = Map([ARRAY, 4, size_of::<Memory>() as u32, 1, MAPPABLE]);
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "maps")]
 static mut WORKSPACE: Map = Map([ARRAY_FOR_EACH_CORE, 4, size_of::<Workspace>() as u32, 1, 0]);
@@ -131,6 +136,11 @@ fn workspace() -> Option<&'static mut Workspace> {
 pub fn built_in(link: u32) -> Option<&'static BuiltIn> {
     // SAFETY: those are the map's types, and the values consist of atomics.
     unsafe { lookup(&raw mut BUILT_IN, link) }
+}
+
+pub fn memory(state: &State, link: u32) -> Option<&'static Memory> {
+    // SAFETY: those are the map's types, and the values consist of atomics.
+    unsafe { lookup(&raw mut REPEATS, link.checked_rem(state.memories.load(Relaxed))?) }
 }
 
 /// # Safety

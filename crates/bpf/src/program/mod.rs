@@ -27,6 +27,7 @@ use crate::{End, Link, State};
 /// A datagram from a neighbour that is inside an epoch, or a run of such datagrams.
 struct Arrived<'a> {
     state: &'a State,
+    number: u32,
     link: &'a Link,
     from: End,
     datagram: &'a Datagram,
@@ -38,7 +39,7 @@ impl<'a> Arrived<'a> {
     fn new(state: &'a State, number: u32, datagram: &'a Datagram) -> Option<Self> {
         let link = state.link(number)?;
         let now = (kernel::boot_time_ns() / 1000).wrapping_add_signed(state.clock_lead_us.load(Relaxed));
-        Some(Self { state, link, from: End::unpack(link.inbound.load(Relaxed)), datagram, now })
+        Some(Self { state, number, link, from: End::unpack(link.inbound.load(Relaxed)), datagram, now })
     }
 }
 

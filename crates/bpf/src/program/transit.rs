@@ -8,11 +8,12 @@ use neap_header::step::{self, Hop, Routes, Transit};
 use neap_header::{COPY_OPTION, EMPTY_SLOT, Fixed, WORD, ecn};
 
 use super::datagram::{Aligned, Datagram, difference, narrow};
-use super::kernel::{Action, Stage};
+use super::kernel::{self, Action, Stage};
 use super::{Arrived, senders};
 use crate::records::Sender;
-use crate::state::{Diversion, entry, hash, mix};
-use crate::{BUILT_IN_OVERHEAD, End, FINGERPRINTED, HELD, Link, OUTER_HEADERS, State};
+use crate::repeats::Fingerprint;
+use crate::state::{Diversion, entry, mix};
+use crate::{BUILT_IN_OVERHEAD, End, HELD, Link, OUTER_HEADERS, State};
 
 /// The longest trail that is checked here, in bytes.
 pub const TRAIL: usize = 32;
@@ -80,6 +81,11 @@ impl Plan {
         }
     }
 
+    /// Whether no other packet is like it, unless a tunnel has repeated that.
+    pub fn is_unique(&self) -> bool {
+        UNIQUE_OPTIONS >> (self.first_option & 15) & 1 == 1
+    }
+
     /// The outer header's TOS.
     pub fn tos(&self, onto: &Link) -> u8 {
         let is_barred = onto.barred_ecn.load(Relaxed) >> (self.sender.ecn & ecn::MASK) & 1;
@@ -127,17 +133,14 @@ pub fn take(arrived: &Arrived<'_>) -> Option<Action> {
         return None;
     }
     datagram.verify()?;
-    let is_new = note_new::<false>(state, datagram, plan).is_some();
-    if !datagram.is_run() && !is_new {
-        link.repeats.fetch_add(1, Relaxed);
-        return Some(Action::Drop);
-    }
-    // Only the daemon can take a repeat out of a run.
-    if datagram.is_run()
-        && (!is_new || datagram.packet.make_writable(datagram.start + datagram.length).is_none())
-    {
-        divert_all(arrived);
-        return None;
+    match note::<false>(arrived, plan)? {
+        Likeness::Repeat if !datagram.is_run() => return Some(drop_repeat(link)),
+        Likeness::New if !datagram.is_run() || datagram.make_writable().is_some() => {}
+        // Only the daemon can take a repeat out of a run, or make a twin differ.
+        _ => {
+            must_follow(arrived, &plan.fixed, true);
+            return None;
+        }
     }
     let onto = state.link(plan.sender.link.into())?;
     let tos = plan.tos(onto);
@@ -291,25 +294,47 @@ fn goes_one_way(datagram: &Datagram, fixed: &Fixed) -> Option<()> {
     })
 }
 
-/// Remembers each datagram, and fails if one was relayed a moment ago. A repeat would make up for a lost one in every count.
-/// If it `IS_SINGLE`, the verifier is spared the loop.
+/// What the [memories](crate::repeats) of the two tunnels say of a datagram, or of the first in a run that is not new.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Likeness {
+    New,
+    Repeat,
+    Twin,
+}
+
+/// Remembers each datagram that has come by an interface. One that `IS_FOR_BUILT_IN` comes alone, and gets a counter there.
 #[inline(never)]
-pub fn note_new<const IS_SINGLE: bool>(state: &State, datagram: &Datagram, plan: &Plan) -> Option<()> {
-    if UNIQUE_OPTIONS >> (plan.first_option & 15) & 1 == 0 {
-        return Some(());
+pub fn note<const IS_FOR_BUILT_IN: bool>(arrived: &Arrived<'_>, plan: &Plan) -> Option<Likeness> {
+    let (&Arrived { state, number, datagram, .. }, mut likeness) = (arrived, Likeness::New);
+    if !plan.is_unique() {
+        return Some(likeness);
     }
-    let note = |at, length: usize| {
-        // The stack has room for only half of the bytes.
-        let mut head = mix(length as u64);
-        for offset in (0..2).map(|half| half * FINGERPRINTED / 2) {
-            let mut half = Aligned::<{ FINGERPRINTED / 2 }>::ZERO;
-            datagram.packet.load(at + offset, &mut half.0, length.saturating_sub(offset));
-            head = hash(head, &core::hint::black_box(&half).0);
+    let (from, onto) = (kernel::memory(state, number)?, kernel::memory(state, plan.sender.link.into())?);
+    let mut note = |at: usize, length: usize| {
+        let (last, skipped) = (datagram.packet.get(at + length - 8)?, plan.fixed.options_offset());
+        let fingerprint = match plan.fixed.is_sealed() {
+            true => Fingerprint::of_sealed(last),
+            false => Fingerprint::of_plain(length - skipped, last, |offset, part| {
+                let offset = skipped + offset;
+                datagram.packet.load(at + offset, &mut part.0, length.saturating_sub(offset));
+            }),
+        };
+        if from.is_repeat(fingerprint.in_kernel()) {
+            likeness = Likeness::Repeat;
+        } else if !IS_FOR_BUILT_IN && !onto.send(fingerprint) {
+            likeness = Likeness::Twin;
         }
-        let fingerprint = mix(head ^ u64::from_ne_bytes(datagram.packet.get(at + length - 8)?));
-        (entry(&state.relayed, fingerprint).swap(fingerprint, Relaxed) != fingerprint).then_some(())
+        (likeness == Likeness::New).then_some(())
     };
-    if IS_SINGLE { note(datagram.start, datagram.length) } else { datagram.each(note) }
+    let is_done =
+        if IS_FOR_BUILT_IN { note(datagram.start, datagram.length) } else { datagram.each(note) }.is_some();
+    (is_done || likeness != Likeness::New).then_some(likeness)
+}
+
+/// A repeat would make up for a lost datagram in every count.
+pub fn drop_repeat(link: &Link) -> Action {
+    link.repeats.fetch_add(1, Relaxed);
+    Action::Drop
 }
 
 #[inline(never)]

@@ -1,6 +1,9 @@
 //! Sealed packets on built-in tunnels, and the kernel's relay of them. Only root may load that.
 
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
+
+use neap_sandbox::is_real_root;
 
 use crate::world::World;
 
@@ -64,24 +67,36 @@ fn full_packets_cross_whole_and_in_order_through_changes_of_keys_and_of_the_kind
     );
     let relays = [2, 4, 5];
     world.until_pinged(1, 3);
-    if neap_sandbox::is_real_root() {
+    if is_real_root() {
         relays.into_iter().for_each(|relay| world.until_relayed_by_kernel_of(relay));
     }
-    let before = relays.map(|relay| world.kernel_relay(relay).packets);
     let device: serde_json::Value = serde_json::from_str(&world.run(1, "ip -j link show neap0")).unwrap();
     let mtu = device[0]["mtu"].as_u64().unwrap() as usize;
-    let handshakes = world.encryption(1).handshakes;
-    let mut sent = 0;
-    let arrived = world.with_flow(&[mtu - 28, 100, 40, 700], |count| {
-        world.until("the keys have changed", || world.encryption(1).handshakes >= handshakes + 2);
-        sent = world.until_more(count, 1000);
-    });
-    let jumps: Vec<_> = arrived.windows(2).filter(|pair| pair[1] != pair[0] + 1).collect();
-    assert!(arrived.len() >= sent as usize && arrived[0] == 0 && jumps.is_empty(), "{jumps:?}");
-    for (relay, before) in relays.into_iter().zip(before).filter(|_| neap_sandbox::is_real_root()) {
-        let relayed = world.kernel_relay(relay).packets - before;
-        assert!(relayed > u64::from(sent) / 2, "node {relay}'s kernel has relayed {relayed} of {sent}");
-    }
+    // Each relay's kernel must take so many tenths of a flow that lasts until there have been so many more handshakes.
+    let check_flow = |handshakes: u64, tenths: [u64; 3]| {
+        let handshakes = world.encryption(1).handshakes + handshakes;
+        let relayed = || relays.map(|relay| world.kernel_relay(relay).packets);
+        let (at_start, mut before, mut sent) = (relayed(), [0; 3], 0..0);
+        let arrived = world.with_flow(&[mtu - 28, 100, 40, 700], |count| {
+            // A tunnel whose load surges is paced for a moment, and the daemon relays onto it meanwhile.
+            world.until("the surge has passed", || {
+                (before, sent.start) = (relayed(), count.load(Relaxed));
+                before.iter().zip(at_start).all(|(&now, at_start)| now > at_start + 2000) || !is_real_root()
+            });
+            world.until("the keys have changed", || world.encryption(1).handshakes >= handshakes);
+            sent.end = world.until_more(count, 10_000);
+        });
+        let jumps: Vec<_> = arrived.windows(2).filter(|pair| pair[1] != pair[0] + 1).collect();
+        assert!(arrived.len() >= sent.end as usize && arrived[0] == 0 && jumps.is_empty(), "{jumps:?}");
+        let shares: [_; 3] = std::array::from_fn(|at| 100 * (relayed()[at] - before[at]) / sent.len() as u64);
+        let is_enough = shares.iter().zip(tenths).all(|(&share, tenths)| share >= 10 * tenths);
+        assert!(is_enough || !is_real_root(), "the kernels have relayed {shares:?} percent");
+    };
+    // The ingress joins some of the packets into runs, which cannot change their kind of tunnel in a kernel.
+    check_flow(2, [9, 5, 5]);
+    world.run(1, "ip link set to2 gso_max_segs 1");
+    check_flow(0, [9; 3]);
+    world.run(1, "ip link set to2 gso_max_segs 65535");
     // Bulk comes in runs, which the first relay's kernel takes whole and the others leave to their daemons.
     let [sent, got] = ["sent", "got"].map(|kind| world.path(1, kind));
     let mut server = world.serve(3, 5000, &format!("exec socat -u TCP-LISTEN:5000 CREATE:{}", got.display()));
@@ -100,7 +115,7 @@ fn full_packets_cross_whole_and_in_order_through_changes_of_keys_and_of_the_kind
 
 #[test]
 fn the_kernel_follows_routes_neighbours_and_a_peer_that_moves_and_leaves_a_translated_tunnel_to_the_daemon() {
-    if !neap_sandbox::is_real_root() {
+    if !is_real_root() {
         return;
     }
     let world = World::sealed(3, &[(1, 2, Kind::Ipv4), (2, 3, Kind::Ipv4)]);

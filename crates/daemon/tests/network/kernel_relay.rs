@@ -145,10 +145,6 @@ fn a_paused_or_dead_daemons_kernel_relays_nothing_between_built_in_tunnels_eithe
 }
 
 fn pause_and_kill_the_relay(mut world: World) {
-    let passed_on = |world: &World| {
-        let shown: serde_json::Value = serde_json::from_str(&world.run(2, "ip -s -j link show to3")).unwrap();
-        shown[0]["stats64"]["tx"]["packets"].as_u64().unwrap()
-    };
     for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
         world.until_the_kernel_relays();
         let arrived = world.with_flow(&[100], |sent| {
@@ -156,9 +152,10 @@ fn pause_and_kill_the_relay(mut world: World) {
             world.signal(2, signal);
             // Each packet that the kernel relays passes for a sign of life.
             world.until("node 3 gives node 2 up", || world.status(3).unwrap().peers_up == 0);
-            let before = passed_on(&world);
+            // The host goes on sending ICMP, with which it answers the hellos for a dead daemon.
+            world.firewall(3, "prerouting", "iifname to2 meta l4proto udp counter");
             world.until_more(sent, 1000);
-            assert!(passed_on(&world) < before + 10);
+            assert!(world.counted(3)[0] < 10);
             world.signal(2, Signal::SIGCONT);
             world.until_more(sent, 1000);
         });

@@ -97,6 +97,8 @@ pub struct Hops {
     is_used: AtomicBool,
     /// Something on this host keeps its kernel from relaying the peer's messages.
     is_hindered: AtomicBool,
+    /// The kernel's program is still being loaded, and will have slots for this peer.
+    awaits_slots: AtomicBool,
     loans: Mutex<Loans>,
 }
 
@@ -151,6 +153,11 @@ impl Hops {
         self.settle();
     }
 
+    /// Says whether [`Self::share`] is about to be called. A key that is agreed for the daemon alone stays so for seconds.
+    pub fn set_awaits_slots(&self, awaits_slots: bool) {
+        self.awaits_slots.store(awaits_slots, Relaxed);
+    }
+
     /// Says whether the kernel cannot relay the peer's messages after all. The peer then goes back to bundling them.
     pub fn set_hindered(&self, is_hindered: bool) {
         self.is_hindered.store(is_hindered, Relaxed);
@@ -158,8 +165,8 @@ impl Hops {
 
     /// The lowest byte of the index of a key that is agreed now.
     fn class(&self) -> u8 {
-        let is_relayed = self.loans.lock().slots.is_some() && !self.is_hindered.load(Relaxed);
-        if is_relayed { FOR_KERNEL } else { FOR_DAEMON }
+        let has_slots = self.loans.lock().slots.is_some() || self.awaits_slots.load(Relaxed);
+        if has_slots && !self.is_hindered.load(Relaxed) { FOR_KERNEL } else { FOR_DAEMON }
     }
 
     /// Makes the kernel's slots follow the agreed keys. A sealing key that has been replaced stays until the next call.

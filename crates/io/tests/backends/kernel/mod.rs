@@ -13,7 +13,7 @@ use neap_io::memory::{Datagram, Mail, Memory};
 use neap_packet::DataPacket;
 use neap_packet::kind::DATA_PIECE;
 use neap_plane::{Plane, Snapshot, Tunnel, Tunnels};
-use neap_relay::{Director, Hook, Program, Relay};
+use neap_relay::{Director, Hook, Program, Relay, Room};
 use neap_sandbox::Namespace;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,6 +24,7 @@ use crate::socket::shell;
 
 /// The node under test is number 1. Its link `n` leads to node `n + 2`, and that to node `n + 12`. One more link is down.
 const LINKS: u16 = 5;
+const ROOM: Room = Room { built_in: 8, interfaces: 8 };
 const LIMIT: usize = 700;
 const NEXT: u32 = u32::MAX;
 const DROP: u32 = 2;
@@ -73,12 +74,13 @@ fn plane(table: &Table, neighbours: &[Neighbour], io: Arc<Memory>, mail: Arc<Mai
     plane.into()
 }
 
-/// The kernel's relay, with a plane of its own that gets no packets.
+/// The kernel's relay, with a plane of its own.
 struct Kernel {
     hook: Hook,
     state: &'static neap_bpf::State,
     director: Director,
     plane: Arc<Plane>,
+    io: Arc<Memory>,
     mail: Arc<Mail>,
     neighbours: Vec<Neighbour>,
 }
@@ -87,20 +89,21 @@ impl Kernel {
     /// Runs a test in a namespace that has the links' interfaces.
     fn test(test: impl FnOnce(Self, &Table)) {
         if !neap_sandbox::is_real_root() {
-            return assert!(Program::load(8).err().unwrap().contains("user namespace"));
+            return assert!(Program::load(ROOM).err().unwrap().contains("user namespace"));
         }
         let work = || {
             (0..=2).try_for_each(|link| {
                 shell(&format!("ip link add to{link} index {} type bridge", device(link)))
             })?;
             let (table, mail, (program, mut hook)) =
-                (table(), Arc::<Mail>::default(), Program::load(8).unwrap());
+                (table(), Arc::<Mail>::default(), Program::load(ROOM).unwrap());
             hook.set_links(&(0..2).map(|link| (device(link), LinkId(link))).collect())?;
             let neighbours: Vec<_> = (0..=LINKS).map(Neighbour::new).collect();
-            let (state, plane) = (program.state, plane(&table, &neighbours, Memory::new(), mail.clone()));
+            let io = Memory::new();
+            let (state, plane) = (program.state, plane(&table, &neighbours, io.clone(), mail.clone()));
             let mut director = Director::new(Relay::new(plane.clone(), Some(Ok(program))).into());
             director.renew(neap_sys::now(), Span::secs(3600));
-            let mut kernel = Self { hook, state, director, plane, mail, neighbours };
+            let mut kernel = Self { hook, state, director, plane, io, mail, neighbours };
             (0..=LINKS).for_each(|link| kernel.connect(link));
             test(kernel, &table);
             Ok(())
@@ -423,6 +426,43 @@ fn a_run_follows_any_of_its_flows_to_the_daemon_and_a_busy_link_comes_back_flow_
 }
 
 #[test]
+fn a_late_repeat_is_not_sent_on_as_it_is_whether_kernel_or_daemon_has_relayed_the_first() {
+    Kernel::test(|mut kernel, table| {
+        kernel.catch_up();
+        let daemon = kernel.plane.clone();
+        for (from, is_sealed) in [(0, false), (0, true), (2, true)] {
+            let tag = table.port(LinkId(from)).unwrap().inbound.0 as u16;
+            let packet = |dest, number: u32| {
+                let fields = Fields { tag, ttl: 64, dest, slots_ahead: 1, is_sealed, ..Fields::default() };
+                let payload = (number << 4 | u32::from(from)).to_be_bytes().repeat(10);
+                datagram(fields, &[], EMPTY_SLOT, &[0x14, 1, 2, 3, 4], &payload)
+            };
+            // Gives what the next node gets.
+            let pass = |kernel: &mut Kernel, by_kernel: bool, datagram: &[u8]| {
+                let message = kernel.neighbours[usize::from(from)].message(datagram, 19, false);
+                match by_kernel.then(|| kernel.run(from, &frame(from, 0, &message), 0)) {
+                    Some((REDIRECT, out)) => return sent(&out, 0),
+                    Some((DROP, _)) => return Vec::new(),
+                    _ => kernel.io.arrive(Datagram { path: path(from), tos: 0, bytes: message }),
+                }
+                kernel.io.step(&daemon);
+                kernel.io.take_sent()
+            };
+            for case in 0..4 {
+                let first = pass(&mut kernel, case & 1 == 1, &packet(13, case));
+                // Packets for another tunnel make the first one's memory forget it.
+                (1..8000).for_each(|number| _ = pass(&mut kernel, true, &packet(15, number << 2 | case)));
+                let second = pass(&mut kernel, case & 2 == 2, &packet(13, case));
+                assert!(
+                    first.len() == 1 && !second.is_empty() && first != second,
+                    "{from}, {is_sealed}, {case}"
+                );
+            }
+        }
+    });
+}
+
+#[test]
 fn a_repeat_is_dropped_and_nothing_is_relayed_without_a_lease() {
     Kernel::test(|mut kernel, table| {
         kernel.catch_up();
@@ -433,7 +473,7 @@ fn a_repeat_is_dropped_and_nothing_is_relayed_without_a_lease() {
         // These differ only in the last byte that a sender compares.
         let mut distinct = datagram(fields, &[], EMPTY_SLOT, &[0x14, 1, 2, 3, 4], &[0; 300]);
         assert!((0..2).all(|byte| {
-            distinct[159] = byte;
+            distinct[172] = byte;
             kernel.relays(0, &distinct)
         }));
 
