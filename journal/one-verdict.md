@@ -37,7 +37,7 @@ These were on the list to delete, and stay:
 | `faults`, 600 | | 25 (1) | 29 (5) |
 | `peak`, 600 | | 187 (57) | 192 (58) |
 
-The flaps may be a real worsening. All of the rise in `hosts` is in its first 600 seeds, the traces showed no common cause, and builds that differ in one idle rule spread almost as widely. One cause was found later: a first policer, passed on as a shift, frees every route across it. Seed 20006 of `hosts` flaps in 11 of 16 draws against 1 before, and in none without its policer. Twelve reference scenarios are alike, and `site-uplinks` has a mean excess of 0.5 ms against 1.8.
+The flaps may be a real worsening. All of the rise in `hosts` is in its first 600 seeds, the traces showed no common cause, and builds that differ in one idle rule spread almost as widely. One cause was found later: a first policer, passed on as a shift, frees every route across it. Seed 20006 of `hosts` flaps in 11 of 16 draws against 1 before, and in none without its policer. [That is mended](what-excuses-a-change.md). Twelve reference scenarios are alike, and `site-uplinks` has a mean excess of 0.5 ms against 1.8.
 
 One stored network is stuck in 4 of 120 draws before the change and 5 after it, although its test allows one in 400. The test passes only while its first 20 draws are clean. One cause is mended: a trial counted a sample from the tick before its pace was set. The others come from jitter.
 

@@ -53,10 +53,10 @@ use self::steps::{URGENT, links};
 use self::stranded::Stranded;
 use self::switch::Switch;
 pub(crate) use self::view::View;
-use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED};
+use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED, Shift};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::vector::{Vector, spans_last_resort};
-use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release};
+use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release, ShiftKind};
 use crate::{DetourView, Flow, FlowKind, Metric, NodeId, PathId, Span, Time};
 
 /// The shortest time between probes of a path. A route with more flows is probed more often, because it gains
@@ -478,9 +478,9 @@ impl Ingress {
         }
     }
 
-    pub fn hear_lengthened(&mut self, node: &mut View<'_>, tunnel: Tunnel, age: Span) {
-        let since = node.now - (age + NOTICE_TAKES);
-        self.entries.values().for_each(|entry| entry.route.hear_lengthened(node, tunnel, since));
+    pub fn hear_shift(&mut self, node: &mut View<'_>, tunnel: Tunnel, age: Span, kind: ShiftKind) {
+        let shift = Shift { since: node.now - (age + NOTICE_TAKES), kind };
+        self.entries.values().for_each(|entry| entry.route.hear_shift(node, tunnel, shift));
         self.review_lifted(node);
     }
 

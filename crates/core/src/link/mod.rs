@@ -53,7 +53,7 @@ use self::liveness::Leniency;
 use self::relapses::{Fault, Relapses};
 use self::rest::RESTING_PATIENCE;
 use crate::types::rivals::RivalCost;
-use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding, PathSkew};
+use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding, PathSkew, ShiftKind};
 use crate::{
     Arrival, Condition, Directions, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId, Port,
     Rate, Reading, Span, Time,
@@ -565,7 +565,7 @@ impl Link {
             .as_mut()?
             .shift
             .take()
-            .or(self.capacity.take_policer().map(|since| Shift { since, is_shorter: false }));
+            .or(self.capacity.take_policer().map(|since| Shift { since, kind: ShiftKind::Policed }));
         if let Some(length) = self.epoch.as_mut()?.take_silence(self.relapses.awaits_stalls(now)) {
             self.judge_silence(now, length);
         }

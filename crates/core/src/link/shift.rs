@@ -8,13 +8,14 @@
 use super::cost::{FINER, band};
 use super::delay::RISE_AFTER;
 use super::sample::Tally;
+use crate::wire::ShiftKind;
 use crate::{Span, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Shift {
     /// It happened no earlier than this.
     pub since: Time,
-    pub is_shorter: bool,
+    pub kind: ShiftKind,
 }
 
 /// What one echoed hello met.
@@ -99,7 +100,8 @@ impl Shifts {
         // A change of the way back alone is nothing to the routes that take this link.
         let outward = i64::from(fastest.outbound.wrapping_sub(usual.outbound) as i32);
         let is_outward = Span(outward.unsigned_abs()) > least_step / 2 && (outward < 0) == is_shorter;
-        ((is_shorter || is_longer) && is_outward).then_some(Shift { since: usual.at, is_shorter })
+        let kind = if is_shorter { ShiftKind::Shorter } else { ShiftKind::Longer };
+        ((is_shorter || is_longer) && is_outward).then_some(Shift { since: usual.at, kind })
     }
 }
 
@@ -118,7 +120,7 @@ mod tests {
         let mut shifts = Shifts::new(trip(0).0);
         let found =
             (1..500).map(trip).filter_map(|(trip, setting)| Some((trip.at, shifts.observe(trip, setting)?)));
-        found.map(|(at, shift)| (at.0 / 1_000_000, shift.is_shorter)).collect()
+        found.map(|(at, shift)| (at.0 / 1_000_000, shift.kind == ShiftKind::Shorter)).collect()
     }
 
     /// The same for a link of 10 ms that has the `extra` delay on its way out, and the `setting`, from 20 to 60 s.

@@ -43,6 +43,7 @@ pub(crate) use self::relay::{granted, has_jumped};
 pub(crate) use self::room::FILL;
 use self::shedding::Shedding;
 pub(crate) use self::view::View;
+use crate::link::Shift;
 use crate::wire::{Elasticity, Hop, Offer, Probe};
 use crate::{LinkId, Metric, NodeId, Rate, Time, Usage};
 
@@ -64,8 +65,8 @@ enum Newcomer {
 
 #[derive(Clone, Default)]
 pub(crate) struct Owner {
-    /// The links that have become longer, and since when, until the ingresses of their detours have been told.
-    pub lengthened: Vec<(LinkId, Time)>,
+    /// The links that have shifted for the worse, until the ingresses of their detours have been told.
+    shifts: Vec<(LinkId, Shift)>,
     accounts: BTreeMap<Queue, Account>,
     rounds: BTreeMap<Queue, Shedding>,
     watchers: BTreeMap<LinkId, Watchers>,

@@ -10,9 +10,9 @@ use super::queues::{queues, repair_rate};
 use super::room::{BRIM, FILL, REPAIR_FILL};
 use super::view::View;
 use super::{Newcomer, Owner, Watchers};
-use crate::link::NEARLY_FAILED;
+use crate::link::{NEARLY_FAILED, Shift};
 use crate::vector::Lane;
-use crate::wire::{Age, Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
+use crate::wire::{Age, Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose, ShiftKind};
 use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
 
 /// The longest that a claim waits for its link's capacity to be measured. The ingress moves its flows 1.8 s
@@ -231,7 +231,11 @@ impl Owner {
         }
     }
 
-    /// Finds the links that have gone down, become far worse or become longer for good, and tells the ingresses whose
+    pub fn note_shift(&mut self, link: LinkId, shift: Shift) {
+        self.shifts.extend((shift.kind != ShiftKind::Shorter).then_some((link, shift)));
+    }
+
+    /// Finds the links that have gone down, become far worse or shifted for the worse, and tells the ingresses whose
     /// detours cross them.
     pub fn report_failures(&mut self, node: &mut View<'_>) {
         let has_failed = |(&link, watchers): (&LinkId, &mut Watchers)| {
@@ -250,10 +254,10 @@ impl Owner {
                 self.watchers.remove(&link);
             }
         }
-        for (link, since) in std::mem::take(&mut self.lengthened) {
+        for (link, Shift { since, kind }) in std::mem::take(&mut self.shifts) {
             let watchers = self.watchers.get(&link).into_iter().flat_map(|it| it.until.keys());
             for ingress in watchers.map(|it| it.0).collect::<BTreeSet<_>>() {
-                node.notify(ingress, Body::Lengthened { link, age: node.now - since });
+                node.notify(ingress, Body::Shifted { link, age: node.now - since, kind });
             }
         }
     }

@@ -257,7 +257,7 @@ impl Router {
         }
         if let Some(shift) = review.shift {
             self.vector.note_shift(now, id, shift);
-            self.traffic.owner.lengthened.extend((!shift.is_shorter).then_some((id, shift.since)));
+            self.traffic.owner.note_shift(id, shift);
         }
         if let Some(condition) = review.new_condition {
             self.vector.counters.link_suspensions += u64::from(condition == Condition::Suspended);

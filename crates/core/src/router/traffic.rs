@@ -178,8 +178,8 @@ impl Traffic {
             Body::Evict { link, dest } => {
                 self.ingress.hear_eviction(&mut parts.ingress(), Tunnel { owner: from, link }, dest)
             }
-            Body::Lengthened { link, age } => {
-                self.ingress.hear_lengthened(&mut parts.ingress(), Tunnel { owner: from, link }, age)
+            Body::Shifted { link, age, kind } => {
+                self.ingress.hear_shift(&mut parts.ingress(), Tunnel { owner: from, link }, age, kind)
             }
             Body::CopyPoll => answer_copy_poll(&mut parts.ingress(), from),
             Body::CopyCount(count) => self.ingress.hear_copy_count(&mut parts.ingress(), from, count),

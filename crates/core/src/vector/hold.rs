@@ -12,11 +12,14 @@ use super::margins::is_large_gain;
 use super::shifts::News;
 use super::slots::Slot;
 use crate::link::FAILED;
+use crate::wire::ShiftKind;
 use crate::{LinkId, NodeId, Span, Time};
 
 /// The length of a settling window: how long after a change of topology routes may change in spite of their
 /// holds. Noticing the change may itself take two seconds, and the network must be steady after ten.
 pub(crate) const SETTLING: Span = Span::millis(7500);
+/// Flows may retreat from a new policer for this long.
+const RETREAT: Span = Span::secs(5);
 /// A route takes up no invitation that has less than this left to run, and no flow moves for a second time so late in
 /// a window. News of a change of topology has spread by then, so a gain that shows so late has some other cause.
 const STALE: Span = Span::secs(2);
@@ -32,10 +35,13 @@ pub(super) enum Excuse {
     Topology,
     /// Its path has a hole or loses over half, and another does not. The change starts a new hold.
     Dark,
-    /// A tunnel on its path has just become longer or shown a policer, or one on a far better path has become
-    /// shorter. The old path still works, so the route asks for room as usual. The change starts a hold that no other
-    /// shift lifts. So however many tunnels swing, a route changes at most twice a minute.
+    /// A tunnel on its path has just become longer, or one on a far better path shorter. The old path still works, so
+    /// the route asks for room as usual. The change starts a hold that no other shift lifts. So however many tunnels
+    /// swing, a route changes at most twice a minute.
     Shift,
+    /// A tunnel on its path has just shown its first policer, which only traffic could reveal. Flows may leave the
+    /// overflow, which starts a new hold. Nothing may change for a gain.
+    Policer,
     /// Flows are in an overflow after a change of topology that has not moved the next hop, or after a move that
     /// asked for no room. They may leave it, which starts a new hold.
     Displaced,
@@ -73,6 +79,7 @@ pub(crate) struct Freedom {
     reported: Span,
     pub hold_left: Span,
     is_lifted: bool,
+    pub has_met_policer: bool,
 }
 
 impl Freedom {
@@ -84,6 +91,7 @@ impl Freedom {
     /// Whether the flows must stay on a tunnel that is full.
     pub fn is_held(&self, is_overflowing: bool) -> bool {
         self.hold_left > Span::ZERO
+            && !(is_overflowing && self.has_met_policer)
             && if is_overflowing { self.excused_for() } else { self.on_vector } == Span::ZERO
     }
 
@@ -95,7 +103,7 @@ impl Freedom {
 
     /// Whether a flow that has moved within the hold may move again.
     pub fn may_move_again(&self) -> bool {
-        self.is_settling() || self.is_lifted
+        self.is_settling() || self.is_lifted || self.has_met_policer
     }
 
     fn excuse(&self, motive: Motive) -> Option<Excuse> {
@@ -107,6 +115,7 @@ impl Freedom {
             Motive::Overflow { .. } if self.settling > Span::ZERO => Some(Excuse::Topology),
             Motive::Overflow { .. } if self.excused_for() > Span::ZERO => Some(Excuse::Displaced),
             Motive::Overflow { is_own_doing: true } => Some(Excuse::Growth),
+            Motive::Overflow { .. } if self.has_met_policer => Some(Excuse::Policer),
             _ => self.is_lifted.then_some(Excuse::Shift),
         }
     }
@@ -132,6 +141,7 @@ impl Vector {
                 self.hold_left(now, dest).max(flows.held_until - now)
             },
             is_lifted,
+            has_met_policer: self.has_met_policer(now, dest),
         }
     }
 
@@ -156,32 +166,49 @@ impl Vector {
 
     /// Whether a shift lifts the hold, and makes another next hop far better.
     fn is_shifted(&self, now: Time, slot: Slot) -> bool {
-        self.lifting(now, slot).is_some_and(|news| {
+        self.unanswered(now, slot, slot).filter(|news| self.lifts(slot, news)).is_some_and(|news| {
             self.better_at(slot).is_some_and(|(best, gain)| {
-                is_large_gain(gain, best.metric) && news.shift.is_shorter == (best.link == news.link)
+                let is_shorter = news.shift.kind == ShiftKind::Shorter;
+                is_large_gain(gain, best.metric) && is_shorter == (best.link == news.link)
             })
         })
     }
 
-    /// The shift that lifts the route's hold. None lifts a hold that began after it, since that change has answered it.
-    /// Nor does a fall bring the route back to the path that it has left. If that path swings, the next rise would find
-    /// the route with no lift to spare.
-    fn lifting(&self, now: Time, slot: Slot) -> Option<&News> {
-        self.shifted.get(&slot).filter(|News { shift, link, .. }| {
-            let is_return = shift.is_shorter && self.dests[slot].left == Some(*link);
-            now < shift.since + SETTLING
-                && self.dests[slot].hold_until <= shift.since + self.law.hold
-                && !is_return
-                && !self.firm.contains_key(&slot)
+    /// The route's latest shift, unless a change has answered it: one of the route, or of its member `own`.
+    fn unanswered(&self, now: Time, slot: Slot, own: Slot) -> Option<&News> {
+        self.shifted.get(&slot).filter(|News { shift, .. }| {
+            let hold_until = self.dests[slot].hold_until.max(self.dests[own].hold_until);
+            now < shift.since + SETTLING && hold_until <= shift.since + self.law.hold
         })
+    }
+
+    /// Whether the shift frees the route for any change. A fall does not bring it back to the path that it has left. If
+    /// that path swings, the next rise would find the route with no lift to spare.
+    fn lifts(&self, slot: Slot, news: &News) -> bool {
+        !self.firm.contains_key(&slot)
+            && match news.shift.kind {
+                ShiftKind::Longer => true,
+                ShiftKind::Shorter => self.dests[slot].left != Some(news.link),
+                ShiftKind::Policed => false,
+            }
+    }
+
+    /// Whether `bears` accepts an unanswered shift of the route to `dest`, or of the group's route that it follows.
+    fn has_shift(&self, now: Time, dest: NodeId, bears: impl Fn(Slot, &News) -> bool) -> bool {
+        let Some(own) = self.slot(dest).filter(|_| !self.shifted.is_empty()) else { return false };
+        let mut slots = self.way(dest).into_iter().chain([own]);
+        slots.any(|slot| self.unanswered(now, slot, own).is_some_and(|news| bears(slot, news)))
     }
 
     /// Whether a shift lets the flows to `dest` move once, as if there were no hold.
     pub fn is_lifted(&self, now: Time, dest: NodeId) -> bool {
-        let Some(own) = self.slot(dest).filter(|_| !self.shifted.is_empty()) else { return false };
-        // A member's flows may have moved since its group's route was lifted.
-        let is_unchanged = |news: &News| self.dests[own].hold_until <= news.shift.since + self.law.hold;
-        self.way(dest).into_iter().chain([own]).any(|slot| self.lifting(now, slot).is_some_and(is_unchanged))
+        self.has_shift(now, dest, |slot, news| self.lifts(slot, news))
+    }
+
+    fn has_met_policer(&self, now: Time, dest: NodeId) -> bool {
+        self.has_shift(now, dest, |_, news| {
+            news.shift.kind == ShiftKind::Policed && now < news.shift.since + RETREAT
+        })
     }
 
     /// What is left of the destination's settling window.
@@ -223,12 +250,14 @@ impl Vector {
     /// Whether the route left this link less than a hold ago, so that none of its flows may be sent back
     /// there. A settling window lifts that ban, and so do a shift and a path in use that has failed.
     /// A route that went round a suspect link asked for no room, so flows that `spill` may return to that one.
+    /// So may those that retreat from a new policer.
     pub fn has_left(&self, now: Time, dest: NodeId, link: LinkId, spill: bool) -> bool {
         let is_excused = |slot| spill && self.evaded.contains_key(&slot);
         self.way(dest).is_some_and(|slot| self.dests[slot].left == Some(link) && !is_excused(slot))
             && now - self.changed(dest) < self.law.hold + if spill { Span::ZERO } else { ONE_MOVE }
             && self.metric(dest) < FAILED
             && !self.is_lifted(now, dest)
+            && !(spill && self.has_met_policer(now, dest))
             && self.window(now, dest).max(self.link_window(now, link)) == Span::ZERO
     }
 

@@ -39,10 +39,9 @@ impl Lane {
         match message {
             Message::Probe(probe) => Self::of_probe(probe.purpose),
             Message::Notice(notice) => match notice.body {
-                Body::Report { .. }
-                | Body::TurnedBack { .. }
-                | Body::Evict { .. }
-                | Body::Lengthened { .. } => Alarm,
+                Body::Report { .. } | Body::TurnedBack { .. } | Body::Evict { .. } | Body::Shifted { .. } => {
+                    Alarm
+                }
                 Body::Solicit { .. } | Body::Offer(_) | Body::Release(_) | Body::Amend { .. } => Negotiation,
                 Body::Poll(Poll { urgent: true, .. })
                 | Body::Receipt(Receipt { urgent: true, .. })

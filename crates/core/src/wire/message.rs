@@ -100,12 +100,30 @@ pub struct Update {
     pub edition: Option<Edition>,
 }
 
-/// Says that a tunnel on the sender's path to these destinations has become longer or shorter.
+/// How a tunnel that still works has changed for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ShiftKind {
+    Longer = 0,
+    Shorter = 1,
+    /// Its traffic has run into a policer that was not known.
+    Policed = 4,
+}
+
+impl ShiftKind {
+    pub(super) fn from_flags(flags: u8) -> Self {
+        [Self::Shorter, Self::Policed]
+            .into_iter()
+            .find(|&kind| flags & kind as u8 != 0)
+            .unwrap_or(Self::Longer)
+    }
+}
+
+/// Says that a tunnel on the sender's path to these destinations has shifted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Shifted {
     /// How long ago that was, at most. It travels in steps of 64 ms.
     pub age: Span,
-    pub is_shorter: bool,
+    pub kind: ShiftKind,
     pub are_groups: bool,
     /// At most [`MAX_HOPS`](super::MAX_HOPS), like every list.
     pub dests: Vec<NodeId>,
@@ -213,14 +231,14 @@ impl Update {
 impl Shifted {
     fn encode(&self, out: &mut Vec<u8>) {
         put_age(out, self.age);
-        out.push(u8::from(self.is_shorter) | u8::from(self.are_groups) << 1);
+        out.push(self.kind as u8 | u8::from(self.are_groups) << 1);
         put_list(out, &self.dests, |&dest, out| out.node(dest));
     }
 
     fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
         let (age, flags) = (age(body)?, body.u8()?);
         let dests = list(body, |body| body.node())?;
-        Ok(Self { age, is_shorter: flags & 1 != 0, are_groups: flags & 2 != 0, dests })
+        Ok(Self { age, kind: ShiftKind::from_flags(flags), are_groups: flags & 2 != 0, dests })
     }
 }
 

@@ -28,7 +28,7 @@ pub use codec::Malformed;
 pub use fields::MAX_HOPS;
 pub use group::{Attachment, Members, WantMembers};
 pub use map::{Adjacency, Annex, GroupState, MapPart, Traits};
-pub use message::{Message, Reach, RecordPart, Request, Scope, Shifted, Update};
+pub use message::{Message, Reach, RecordPart, Request, Scope, ShiftKind, Shifted, Update};
 pub use notice::{Body, Growth, Lot, Notice, Offer, Release, StrandedPart};
 pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
 pub use padding::Padding;

@@ -3,6 +3,7 @@
 
 use super::codec::{Decoded, Reader, Writer};
 use super::fields::{MAX_HOPS, age, link, list, put_age, put_list, put_rate, rate};
+use super::message::ShiftKind;
 use super::probe::Hop;
 use super::receipt::{Poll, Receipt};
 use crate::{CopyCount, LinkId, NodeId, Priority, Rate, Service, Span};
@@ -40,8 +41,8 @@ pub enum Body {
     PartStranded(StrandedPart),
     /// To an ingress: this tunnel has no more room for its repair packets to `dest`.
     Evict { link: LinkId, dest: NodeId },
-    /// To an ingress whose detour crosses this tunnel: it became longer, at most so long ago.
-    Lengthened { link: LinkId, age: Span },
+    /// To an ingress whose detour crosses this tunnel: it shifted for the worse, at most so long ago.
+    Shifted { link: LinkId, age: Span, kind: ShiftKind },
     /// To an egress: what has arrived of the protected packets?
     CopyPoll,
     /// To an ingress: this has.
@@ -180,10 +181,11 @@ impl Notice {
                 put_list(out, &part.services, |it, out| out.u32(it.0));
                 put_list(out, &part.conversations, |&it, out| out.u32(it));
             }
-            Body::Lengthened { link, age } => {
+            Body::Shifted { link, age, kind } => {
                 out.push(22);
                 out.varint(link.0);
                 put_age(out, *age);
+                out.push(*kind as u8);
             }
             Body::CopyPoll => out.push(13),
             Body::CopyCount(it) => {
@@ -243,7 +245,11 @@ impl Notice {
             5 => Body::Poll(Poll::decode(reader)?),
             6 => Body::Receipt(Receipt::decode(reader)?),
             12 => Body::Evict { dest: reader.node()?, link: link(reader)? },
-            22 => Body::Lengthened { link: link(reader)?, age: age(reader)? },
+            22 => Body::Shifted {
+                link: link(reader)?,
+                age: age(reader)?,
+                kind: ShiftKind::from_flags(reader.u8()?),
+            },
             13 => Body::CopyPoll,
             14 => Body::CopyCount(CopyCount {
                 numbered: reader.varint()?,

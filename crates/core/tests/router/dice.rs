@@ -7,8 +7,8 @@ use neap_core::wire::{
     Ack, Adjacency, Age, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
     Elasticity, Era, FarClock, FlowGroup, GroupState, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members,
     Message, NodeFacts, Notice, Offer, Packet, Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt,
-    RecordPart, Release, Request, Scope, Shifted, StrandedPart, Traits, TunnelFacts, TunnelReading,
-    TunnelState, Update, WantMembers, Yield,
+    RecordPart, Release, Request, Scope, ShiftKind, Shifted, StrandedPart, Traits, TunnelFacts,
+    TunnelReading, TunnelState, Update, WantMembers, Yield,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, Histogram, Label, LinkId,
@@ -54,6 +54,10 @@ impl Dice {
     /// Mostly one of the nodes of a small network.
     pub fn node(&mut self) -> NodeId {
         NodeId(1 + if self.below(8) > 0 { self.below(8) } else { self.up_to(65_534) } as u16)
+    }
+
+    fn shift_kind(&mut self) -> ShiftKind {
+        [ShiftKind::Longer, ShiftKind::Shorter, ShiftKind::Policed][self.up_to(2) as usize]
     }
 
     pub fn link(&mut self) -> LinkId {
@@ -253,9 +257,11 @@ impl Dice {
                 skew: self.maybe(Self::skew),
             }),
             5 => Body::Receipt(self.receipt()),
-            6 if self.flag() => {
-                Body::Lengthened { link: self.link(), age: Span::millis(64) * self.up_to(255) }
-            }
+            6 if self.flag() => Body::Shifted {
+                link: self.link(),
+                age: Span::millis(64) * self.up_to(255),
+                kind: self.shift_kind(),
+            },
             6 => Body::Evict { link: self.link(), dest: self.node() },
             7 => Body::CopyPoll,
             10 => Body::Stranded { is_over: self.flag() },
@@ -475,7 +481,7 @@ impl Dice {
             7 => Message::Record(self.record_part()),
             8 if self.flag() => Message::Shifted(Shifted {
                 age: Span::millis(64) * self.up_to(255),
-                is_shorter: self.flag(),
+                kind: self.shift_kind(),
                 are_groups: self.flag(),
                 dests: self.list(MAX_HOPS, Self::node),
             }),

@@ -5,7 +5,7 @@ use neap_core::wire::{
     Detail, Echo, Elasticity, Era, FarClock, FlowGroup, Greeting, GroupState, Growth, Hello, Hop, Lot,
     MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding,
     Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment,
-    Shifted, Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers, Yield,
+    ShiftKind, Shifted, Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers, Yield,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, EpochTag, Histogram,
@@ -309,7 +309,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         (
             Message::Shifted(Shifted {
                 age: Span::millis(3200),
-                is_shorter: true,
+                kind: ShiftKind::Shorter,
                 are_groups: false,
                 dests: vec![NODE],
             }),
@@ -368,7 +368,10 @@ fn messages() -> Vec<(Message, &'static str)> {
             "13 0d 0009 0102 40 03 0102 03 8000 8100",
         ),
         (notice(Body::Evict { link, dest }), "13 09 0009 0102 40 0c 0102 03"),
-        (notice(Body::Lengthened { link, age: Span::millis(3200) }), "13 08 0009 0102 40 16 03 32"),
+        (
+            notice(Body::Shifted { link, age: Span::millis(3200), kind: ShiftKind::Policed }),
+            "13 09 0009 0102 40 16 03 32 04",
+        ),
         (notice(Body::TurnedBack { ticket: 7, back: vec![link] }), "13 09 0009 0102 40 0f 07 01 03"),
         (notice(Body::CopyPoll), "13 06 0009 0102 40 0d"),
         (

@@ -71,6 +71,23 @@ fn a_policer_with_a_deep_bucket_lifts_the_hold_only_once() {
     assert_eq!([5_000, 12_000].map(|bucket_ms| draws_that_flap(&policed(bucket_ms, 35))), [0; 2]);
 }
 
+/// The way from `a` to `z` through `p` becomes the shortest at 15 s, which starts a hold. The bucket of its policer
+/// runs dry some 12 s later. There are two ways round, and the route has left only the shorter.
+#[test]
+fn a_route_on_hold_retreats_from_a_new_policer() {
+    let policer =
+        json!({"a": "p", "b": "z", "delay_ms": 40, "rate_mbit": 20, "policed": true, "buffer_ms": 6000});
+    let ways =
+        [("a", "p", 1), ("a", "z", 20), ("a", "b", 15), ("b", "z", 15)].map(|(a, b, ms)| tunnel(a, b, ms));
+    let shortens = json!([{"at_s": 15, "do": "set", "a": "p", "b": "z", "delay_ms": 2}]);
+    run(&scenario(
+        90,
+        [&ways[..], &[policer]].concat().into(),
+        vec![flow("a", "z", 1.0); 30].into(),
+        shortens,
+    ));
+}
+
 /// The route is free when its policer's bucket runs dry, and the way round is narrow. It must not spend its hold on a
 /// hasty move, and the policer's window on a second.
 #[test]

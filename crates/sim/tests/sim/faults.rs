@@ -223,6 +223,11 @@ fn the_one_move_waits_for_a_tunnel_that_is_recovering() {
 }
 
 #[test]
+fn a_new_policer_frees_no_route_to_go_back_for_a_gain() {
+    replay("bucket-runs-dry-during-holds", &[]);
+}
+
+#[test]
 fn a_hole_is_not_taken_for_a_policer() {
     keeps_every_verdict("stuck-hole-taken-for-policer-paces-idle-tunnel");
 }

@@ -354,7 +354,7 @@ impl Negotiation {
             planner
                 .moves
                 .retain(|it| grown && !it.relieves.is_empty() || cx.map.has_mended_on(during, &it.to));
-        } else if !self.offers.held && (changing || is_free) {
+        } else if !self.offers.held && (changing && !route.may_only_retreat(node) || is_free) {
             planner.shorten(&route.burst_prices);
         } else if !changing && route.drops_any(node) {
             planner.shorten(&route.burst_prices);

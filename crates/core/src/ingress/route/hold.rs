@@ -6,7 +6,7 @@ use crate::ingress::plan::Move;
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::crosses;
 use crate::ingress::view::View;
-use crate::link::FAILED;
+use crate::link::{FAILED, Shift};
 use crate::map::{Step, Tunnel};
 use crate::vector::{Freedom, Motive, bears};
 use crate::wire::{Growth, Hop};
@@ -48,12 +48,12 @@ impl Route {
         self.freedom(node).hold_left
     }
 
-    /// Lifts the hold if flows are on a detour through the tunnel, which has been longer `since` then.
-    pub fn hear_lengthened(&self, node: &mut View<'_>, tunnel: Tunnel, since: Time) {
+    /// Takes a shift of the tunnel, if flows are on a detour through it.
+    pub fn hear_shift(&self, node: &mut View<'_>, tunnel: Tunnel, shift: Shift) {
         let flows = node.flows(self.dest);
         let mut used = self.detours().filter(|&(id, _)| carried(&flows, id) > 0.0);
         if let Some((_, path)) = used.find(|(_, path)| crosses(&path.steps, tunnel)) {
-            node.vector.note_longer_detour(self.dest, path.steps[0].tunnel.link, since);
+            node.vector.note_detour_shift(self.dest, path.steps[0].tunnel.link, shift);
         }
     }
 
@@ -69,6 +69,12 @@ impl Route {
 
     pub fn drops_any(&self, node: &View<'_>) -> bool {
         node.flows(self.dest).iter().any(|flow| self.drops(flow))
+    }
+
+    /// Whether the route is on hold, and may only take flows off an overflow because it has met a policer.
+    pub fn may_only_retreat(&self, node: &View<'_>) -> bool {
+        let freedom = self.freedom(node);
+        freedom.has_met_policer && freedom.hold_left > Span::ZERO
     }
 
     /// Whether the hold forbids the route's flows to leave the tunnel that `hop` describes.
@@ -99,7 +105,7 @@ impl Route {
     }
 
     /// Whether the flow may be moved. One that has moved within the hold may not, so that it cannot go back,
-    /// unless a change of topology or a shift excuses it.
+    /// unless a change of topology, a shift or a new policer excuses it.
     pub fn may_move(&self, node: &View<'_>, flow: FlowId) -> bool {
         self.moved.get(&flow).is_none_or(|(_, stays_until)| node.now >= *stays_until)
             || self.freedom(node).may_move_again()
