@@ -18,7 +18,14 @@ tests:
       - {series: 'neap_sla_lost_destinations{instance="b"}', values: 1x20}
       - {series: 'neap_sla_undelivered_networks{instance="a"}', values: 0x20}
       - {series: 'neap_sla_undelivered_networks{instance="b"}', values: 1x20}
+      - {series: 'neap_rule_dropped_packets_total{instance="a",class="backup",tenant="acme"}', values: 0+100x20}
+      - {series: 'neap_rule_dropped_packets_total{instance="b",class="backup",tenant="acme"}', values: 0x18 100x2}
     alert_rule_test:
+      - eval_time: 20m
+        alertname: NeapRuleDrops
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, class: backup, tenant: acme}
+            exp_annotations: {summary: "backup acme from a has no path that its rule allows; see neap status"}
       - eval_time: 20m
         alertname: NeapUndelivered
         exp_alerts:

@@ -49,6 +49,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Not all nodes enforce the same tenants; `neap map` names them"
+      - alert: NeapRuleDrops
+        expr: rate(neap_rule_dropped_packets_total[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.class }} {{ $labels.tenant }} from {{ $labels.instance }} has no path that its rule allows; see neap status"
       - alert: NeapPartitioned
         expr: neap_reachable_nodes > 0 and neap_reachable_nodes < scalar(max(neap_reachable_nodes))
         for: 5m

@@ -29,6 +29,8 @@ struct Known {
     site: Option<String>,
     metric: Metric,
     tenants: Option<u64>,
+    tags: Vec<String>,
+    rules: Option<u32>,
     wayless: Vec<IpNet>,
     /// The map's list, for a node that gave no answer.
     adjacencies: Vec<Adjacency>,
@@ -47,7 +49,13 @@ fn note_drops(tunnels: &mut [Tunnel]) {
 
 impl Findings {
     /// If the others were not `asked`, the answers are just this node's own.
-    pub fn new(router: &Router, forgotten: &BTreeSet<NodeId>, asked: bool, answers: Answers) -> Self {
+    pub fn new(
+        router: &Router,
+        forgotten: &BTreeSet<NodeId>,
+        asked: bool,
+        answers: Answers,
+        tags_of: impl Fn(NodeId) -> Vec<String>,
+    ) -> Self {
         let me = router.table().me();
         let records = router.records().chain(router.record(me).map(|record| (me, record)));
         let known = records.filter(|(node, _)| !forgotten.contains(node)).map(|(node, record)| {
@@ -60,6 +68,8 @@ impl Findings {
                     site: record.site.clone(),
                     metric,
                     tenants: record.roles.and_then(|it| it.tenants),
+                    tags: tags_of(node),
+                    rules: record.roles.and_then(|it| it.rules),
                     wayless: record.wayless().into(),
                     adjacencies: adjacencies.into(),
                 },
@@ -84,7 +94,7 @@ impl Findings {
         let reachable = self.known.values().filter(|it| it.metric.is_finite());
         reachable.filter_map(|it| it.tenants).for_each(|it| *digests.entry(it).or_default() += 1);
         let usual = digests.into_iter().max_by_key(|it| it.1).map(|it| it.0);
-        let node = |(id, Known { name, metric, tenants, wayless, .. }): (_, &Known)| {
+        let node = |(id, Known { name, metric, tenants, tags, rules, wayless, .. }): (_, &Known)| {
             let facts = self.answers.get(id);
             let versions = facts.and_then(|facts| facts.versions);
             Node {
@@ -105,6 +115,8 @@ impl Findings {
                 never_transit: facts.is_some_and(|facts| facts.never_transit),
                 duplicate_id: facts.is_some_and(|facts| facts.has_duplicate),
                 wayless: wayless.clone(),
+                tags: tags.clone(),
+                rules: *rules,
                 tenants: tenants.map(digest_text),
                 tenants_differ: metric.is_finite() && *tenants != usual,
                 host_delay_ms: facts.map_or(0.0, |facts| facts.host_delay.as_secs() * 1e3),
@@ -149,6 +161,7 @@ impl Findings {
                 drained: it.drained,
                 shunned: it.shunned,
                 found: it.found,
+                metered: it.metered,
                 relapsing: it.relapsing,
                 delay_ms: millis(it.distance),
                 out_ms: it.out.and_then(millis),
@@ -171,6 +184,7 @@ impl Findings {
             let listed = |it: &Adjacency| Tunnel {
                 link: Some(it.link.0),
                 delay_ms: millis(it.cost),
+                metered: it.cost.metered_tunnels() > 0,
                 ..self.ends(id, Some(it.to))
             };
             let mut counts = BTreeMap::<_, usize>::new();

@@ -46,6 +46,11 @@ pub struct Node {
     /// Those are not the tenants that most nodes with tenants have.
     #[serde(default)]
     pub tenants_differ: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tags: Vec<String>,
+    /// A digest of the rules that forbid its own packets some paths, or zero. A version that cannot keep rules has none.
+    #[serde(default)]
+    pub rules: Option<u32>,
     pub host_delay_ms: f64,
     pub metric_ms: Option<f64>,
     /// As in its status. This and the rest are missing if it did not answer.
@@ -100,6 +105,9 @@ pub struct Tunnel {
     /// Neap opened it by itself. Known only while it is up.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub found: bool,
+    /// Either end says that its bytes are paid for. Known only while it is up.
+    #[serde(default)]
+    pub metered: bool,
     /// It is avoided, because it or the node at its far end kept dropping, stalling or failing.
     #[serde(default)]
     pub relapsing: bool,

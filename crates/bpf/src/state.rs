@@ -94,6 +94,8 @@ pub struct Link {
     pub barred_ecn: AtomicU16,
     /// It is not zero while the firewall refuses what the daemon sends. The kernel then sends nothing either.
     pub is_refused: AtomicU16,
+    /// It is not zero if either end says that the tunnel is metered.
+    pub is_metered: AtomicU16,
     /// What the daemon has counted as received, as of `caught_up`.
     pub received_by_daemon: Counter,
     /// The daemon has dealt with all that went to its socket before this time.

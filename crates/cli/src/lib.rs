@@ -8,6 +8,7 @@ pub mod html;
 pub mod io;
 pub mod map;
 mod policy;
+mod rules;
 pub mod tables;
 
 pub use commands::{Command, apply, drain, execute, why};

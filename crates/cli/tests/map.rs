@@ -15,6 +15,8 @@ use rand_chacha::ChaCha8Rng;
 /// Each node is a name and a site. Ids count from 1.
 fn fleet(nodes: &[(&str, &str)], tunnels: impl IntoIterator<Item = (u16, u16, Tunnel)>) -> FleetMap {
     let node = |(&(name, site), id): (&(&str, &str), u16)| Node {
+        tags: Vec::new(),
+        rules: Some(0),
         duplicate_id: false,
         wayless: Vec::new(),
         config_version: None,
@@ -219,7 +221,8 @@ fn large_answers_take_time_in_proportion() {
     let router = Router::new(NodeId(1), Record::default(), 0, Time(0));
     let tunnel = TunnelFacts { link: LinkId(0), to: Some(NodeId(2)), state: TunnelState::Down("x".into()) };
     let facts = NodeFacts { tunnels: vec![tunnel; count], ..NodeFacts::default() };
-    let answered = Findings::new(&router, &BTreeSet::new(), true, [(NodeId(1), facts)].into()).map();
+    let answered =
+        Findings::new(&router, &BTreeSet::new(), true, [(NodeId(1), facts)].into(), |_| Vec::new()).map();
     assert_eq!(answered.tunnels.len(), count);
 
     let down = (1, 2, Tunnel { down: true, ..Tunnel::default() });

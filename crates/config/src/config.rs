@@ -42,6 +42,8 @@ pub struct Config {
     pub id: NodeId,
     /// Empty if there is none. It only groups nodes for people.
     pub site: String,
+    /// What the node's own file says, in order. A policy with a directory gives every node its tags instead.
+    pub tags: Vec<String>,
     /// For the TUN device. Each is announced as one host, whatever its length.
     pub addresses: Vec<IpNet>,
     /// Networks behind this node.
@@ -177,7 +179,22 @@ impl Config {
             .chain(tenants::only_relayed(&self.tenants, &self.networks()).filter(|_| is_own))
             .chain(self.routing_warnings())
             .chain(self.directory_warning())
+            .chain(self.tags_warning())
+            .chain(tenants::outside(&self.tenants, &self.record().prefixes, self.tags_in_force()))
             .collect()
+    }
+
+    /// The tags of this node's that count.
+    pub fn tags_in_force(&self) -> &[String] {
+        self.policy.as_ref().and_then(|policy| policy.tags_of(self.id)).unwrap_or(&self.tags)
+    }
+
+    fn tags_warning(&self) -> Option<String> {
+        let tag = self.tags.iter().find(|it| !self.tags_in_force().contains(it))?;
+        Some(format!(
+            "the tag `{}` does not count, as only the policy's do; put it in the inventory",
+            Plain(tag)
+        ))
     }
 
     /// Why other nodes would make no tunnel to this one.

@@ -43,6 +43,7 @@ impl Config {
         let own = BTreeSet::from_iter(self.peers.iter().map(|it| &it.kind));
         self.directed_peers = listed.iter().filter(|it| !own.contains(&it.kind)).count();
         let mut own = std::mem::replace(&mut self.peers, listed);
+        self.keep_metered(&own);
         own.retain(|peer| peer.interface().is_some() || place.keys.is_empty());
         self.add_peers(&own);
     }
@@ -56,6 +57,14 @@ impl Config {
             ));
             self.directed_peers = self.peers.len() - own;
             self.site.clone_from(&running.site);
+        }
+    }
+
+    /// Where nothing is said of whether a peer is metered, keeps the word of the `former` one with its name or its ends.
+    pub(crate) fn keep_metered(&mut self, former: &[PeerConfig]) {
+        for old in former.iter().filter(|it| it.metered.is_some()) {
+            let same = self.peers.iter_mut().filter(|it| it.name == old.name || it.kind == old.kind);
+            same.for_each(|peer| peer.metered = peer.metered.or(old.metered));
         }
     }
 

@@ -3,6 +3,7 @@
 mod changes;
 mod classes;
 mod config;
+mod constraints;
 mod directed;
 mod discover;
 pub mod disk;
@@ -16,6 +17,7 @@ mod parse_peers;
 mod peer;
 pub mod policy;
 mod ranges;
+mod rules;
 mod settings;
 mod source;
 mod stored_policy;
@@ -25,6 +27,7 @@ mod values;
 pub use self::config::{
     Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, NARROW_MTU, PORT, Xdp, history_dir,
 };
+pub use self::constraints::constraints;
 pub use self::exit_check::ExitCheck;
 pub use self::outline::Whereabouts;
 pub use self::parse_peers::MAX_PEERS;

@@ -35,6 +35,7 @@ struct RawConfig {
     name: Option<Text>,
     id: Option<Spanned<i64>>,
     site: Option<Text>,
+    tags: Option<Spanned<toml::Value>>,
     #[serde(default)]
     addresses: Vec<Text>,
     #[serde(default)]
@@ -215,6 +216,7 @@ impl Source<'_> {
             name,
             id,
             site: raw.site.map_or(Ok(String::new()), |it| self.check("site", &it, |it| node_name(it)))?,
+            tags: self.own_tags(&raw.tags)?,
             addresses: self.list("addresses", &raw.addresses, |text| {
                 let address = prefix(text)?;
                 routable(address.addr().into())?;

@@ -10,6 +10,7 @@ use super::peer::{Bind, DEFAULT_PORT, Endpoint, PeerConfig, PeerKind, Seed};
 use super::source::{Error, Source, Text};
 use super::values::{bandwidth, interface_name, node_name};
 use crate::keys::PublicKey;
+use crate::rules::tunnel_metered;
 
 pub const MAX_PEERS: usize = 4096;
 
@@ -34,6 +35,7 @@ pub(super) struct RawPeer {
     endpoint: Option<Text>,
     bind: Option<Text>,
     bandwidth: Option<Spanned<toml::Value>>,
+    metered: Option<Spanned<toml::Value>>,
 }
 
 #[derive(Deserialize)]
@@ -90,14 +92,15 @@ impl Source<'_> {
                     ));
                 }
             };
-            let RawPeer { name: given, bandwidth: rate, .. } = raw.get_ref();
+            let RawPeer { name: given, bandwidth: rate, metered, .. } = raw.get_ref();
             let name =
                 given.as_ref().map_or(Ok(name), |it| self.check("peer.name", it, |it| node_name(it)))?;
             if !names.insert(name.clone()) {
                 return Err(refuse(&format!("two are called `{}`; give one another `name`", Plain(&name))));
             }
             let rate = rate.as_ref().map(|value| self.check("peer.bandwidth", value, bandwidth));
-            Ok(PeerConfig { name, kind, bandwidth: rate.transpose()? })
+            let metered = metered.as_ref().map(|value| self.check("peer.metered", value, tunnel_metered));
+            Ok(PeerConfig { name, kind, bandwidth: rate.transpose()?, metered: metered.transpose()? })
         };
         raw.iter().map(peer).collect()
     }

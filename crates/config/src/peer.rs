@@ -27,6 +27,8 @@ pub struct PeerConfig {
     pub name: String,
     pub kind: PeerKind,
     pub bandwidth: Option<Rate>,
+    /// This end's word on whether the tunnel's bytes are paid for. Only a word that is given can overrule another.
+    pub metered: Option<bool>,
 }
 
 /// No two peers have the same.

@@ -48,6 +48,10 @@ impl Settings {
         config.filter.origins = config.filter.origins.or_else(|| running.filter.origins.clone());
         config.add_classes(&running.classes);
         config.await_directory(running);
+        if config.tags.is_empty() {
+            config.tags.clone_from(&running.tags);
+        }
+        config.keep_metered(&running.peers);
         if file.announce.is_empty() && file.announce_via_default.is_empty() {
             config.add_networks(&running.announce, &running.announce_via_default);
             config.carried = [&config.announce[..], &config.announce_via_default].concat();
@@ -81,6 +85,14 @@ impl Settings {
         let (mut config, member) = (Config::clone(&file), policy.nodes.get(&file.id));
         config.filter.origins = Some(policy.origins.clone());
         config.tenants.clone_from(&policy.tenants);
+        for own in &mut config.classes {
+            own.metered = policy
+                .classes
+                .iter()
+                .find(|it| it.name == own.name)
+                .and_then(|it| it.metered)
+                .or(own.metered);
+        }
         config.add_classes(&policy.classes);
         config.sealed |= policy.sealed;
         config.seed_ranges.clear();

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
 use neap_api::text::Plain;
-use neap_packet::{Tenant, is_default};
+use neap_packet::{Tenant, is_default, is_inside};
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -25,6 +25,7 @@ pub(crate) struct RawTenant {
     vni: Key,
     weight: Key,
     may_reach: Key,
+    pub within: Key,
 }
 
 impl Source<'_> {
@@ -61,7 +62,7 @@ impl Source<'_> {
     }
 
     fn tenant(&self, raw: &Spanned<RawTenant>, names: &mut BTreeSet<String>) -> Result<Tenant, Error> {
-        let (start, RawTenant { name, prefixes, vni, weight, may_reach }) =
+        let (start, RawTenant { name, prefixes, vni, weight, may_reach, within }) =
             (Some(raw.span().start), raw.get_ref());
         let table = NamedTable { kind: "tenant", example: "acme", lists: "lists", start };
         let name = self.unique_name(table, name.as_ref(), names)?;
@@ -83,7 +84,8 @@ impl Source<'_> {
                 values::weight(it)
             })
         })?;
-        Ok(Tenant { name, prefixes, vnis, weight, may_reach })
+        let within = self.within(&field("within"), within)?;
+        Ok(Tenant { name, prefixes, vnis, weight, may_reach, within })
     }
 }
 
@@ -119,6 +121,17 @@ pub(crate) fn sharing_a_node(tenants: &[Tenant], networks: &[IpNet]) -> Option<S
              never enter Neap; keep them apart with the host's firewall"
         )
     })
+}
+
+/// Names the first tenant that has some of a node's prefixes, though the node is outside its `within`.
+pub(crate) fn outside(tenants: &[Tenant], prefixes: &[IpNet], tags: &[String]) -> Option<String> {
+    let is_here = |tenant: &Tenant| prefixes.iter().any(|&it| !is_default(it) && tenant.has_part_of(it));
+    let tenant = tenants.iter().find(|it| !is_inside([&it.within], tags) && is_here(it))?;
+    Some(format!(
+        "tenant `{}` has addresses at this node, which is not tagged `{}`, so their traffic is dropped",
+        Plain(&tenant.name),
+        Plain(&tenant.within.join("` or `"))
+    ))
 }
 
 /// Tells a node with none of its tenants' addresses that it enforces nothing. Hosts with VNIs may be in no tenant.

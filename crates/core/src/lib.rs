@@ -50,7 +50,9 @@ pub use types::meter::{
     Unyielding, Waited,
 };
 pub use types::own_doing::OwnDoing;
-pub use types::record::{Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, PrefixDigest, Record, Roles};
+pub use types::record::{
+    Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, MAX_TAG_BYTES, PrefixDigest, Record, Roles,
+};
 #[cfg(feature = "rivals")]
 pub use types::rivals::CostRule;
 pub use types::rivals::Reading;

@@ -72,7 +72,8 @@ fn main() {
         net.run(2_000);
         let (answers, took) = net.census(asker, flows);
         let (count, began) = (answers.len(), Instant::now());
-        let findings = Findings::new(&net.nodes[asker].router, &BTreeSet::new(), true, answers);
+        let findings =
+            Findings::new(&net.nodes[asker].router, &BTreeSet::new(), true, answers, |_| Vec::new());
         let (gathering, json) = (began.elapsed(), serde_json::to_vec(&findings).unwrap());
         println!(
             "node {asker}, flows {flows}: {count} answers in {:.2} s; then {gathering:.1?} on the control thread, \

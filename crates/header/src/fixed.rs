@@ -43,7 +43,8 @@ pub const fn options_offset(first: u8, visited: u8) -> usize {
 pub enum Rule {
     #[default]
     AnyPath,
-    /// It is dropped where another packet would fall back from its waypoints.
+    /// It visits only the nodes that its ingress has [named](Fixed::next_node_offset), and is dropped where another packet
+    /// would fall back from its waypoints.
     Bound,
     /// It is bound, and also may not cross a metered tunnel.
     BoundUnmetered,
@@ -230,6 +231,18 @@ impl Fixed {
         options_offset(self.0[0], self.visited())
     }
 
+    /// The offset at which a bound packet names the node that the receiver must send it to. With none, that is its destination.
+    ///
+    /// A waypoint is only a link's number, which a relay may have given to another tunnel since. So the waypoints are followed
+    /// by further slots with the ids of all relays but the first, and the relays read those from the end backwards.
+    #[inline]
+    pub const fn next_node_offset(self) -> Option<usize> {
+        match self.slots_ahead().checked_sub(self.visited()) {
+            Some(before @ 1..) => Some(self.slot_offset() + WORD * before as usize),
+            _ => None,
+        }
+    }
+
     /// Whether the TTL runs out at the receiver, if that is a relay. With [`LARGE_TTL`] it only may.
     #[inline]
     pub const fn is_expired(self) -> bool {
@@ -324,6 +337,14 @@ mod tests {
         assert_eq!((relayed.is_sealed(), relayed.bound()), (true, sealed.bound()));
         let longest = Fixed::new(Fields { is_sealed: true, slots_ahead: MOST_AHEAD as u8, ..FIELDS });
         assert_eq!((longest.bytes()[0], Fixed::read(longest.bytes())), (0xf3, Some(longest)));
+    }
+
+    #[test]
+    fn each_relay_but_the_last_reads_another_name_behind_the_waypoints() {
+        // Three relays have their waypoints at 11, 13 and 15, and two names follow.
+        let first = Fixed::new(Fields { ttl: 64, slots_ahead: 5, ..FIELDS });
+        let offsets = core::iter::successors(Some(first), |it| it.relayed(7)).map(Fixed::next_node_offset);
+        assert!(offsets.take(3).eq([Some(19), Some(17), None]));
     }
 
     #[test]

@@ -17,6 +17,9 @@ pub trait Routes {
     /// The neighbour at the link's far end, and a port that leads to no other node. A link that has only just come up
     /// takes no waypoints.
     fn port(&self, link: u16, is_waypoint: bool) -> Option<(u16, Self::Port)>;
+
+    /// Whether either end of the link says that it is metered.
+    fn is_metered(&self, link: u16) -> bool;
 }
 
 /// A packet's way to the next node.
@@ -33,7 +36,7 @@ pub enum Refusal {
     NoRoute,
     /// The next hop is on the trail.
     Revisit,
-    /// The packet would have to leave its waypoints, and may not.
+    /// The packet would have to leave its waypoints or break its rule, and may not.
     Strays,
     Expired,
 }
@@ -60,6 +63,8 @@ pub struct Transit<F> {
     /// The link that this node's slot names.
     pub waypoint: Option<u16>,
     pub rule: Rule,
+    /// The node that the packet must go to next, if it is bound.
+    pub next_node: u16,
     pub is_copy_or_test: bool,
     /// The number of nodes that it has visited, and its TTL at the ingress.
     pub visited: usize,
@@ -71,11 +76,15 @@ pub struct Transit<F> {
 /// Decides about another node's packet. The caller must have opened its restart gate.
 #[inline(always)]
 pub fn relay<R: Routes>(routes: &R, packet: Transit<impl Fn(u16) -> bool>) -> Result<Hop<R::Port>, Refusal> {
-    let hop = choose(routes, packet.dest, packet.waypoint, packet.is_on_trail)?;
+    let is_bound = packet.rule != Rule::AnyPath;
+    let is_barred = |node| is_bound && node != packet.next_node || (packet.is_on_trail)(node);
+    let hop = choose(routes, packet.dest, packet.waypoint, is_barred);
+    let hop = hop.map_err(|refusal| if is_bound { Refusal::Strays } else { refusal })?;
     // A copy has room only on its own path, and a test that arrived by another would vouch for the wrong tunnels.
-    let is_bound = packet.rule != Rule::AnyPath || packet.waypoint.is_some() && packet.is_copy_or_test;
+    let keeps_to_waypoints = is_bound || packet.waypoint.is_some() && packet.is_copy_or_test;
     match () {
-        () if is_bound && !hop.on_detour => Err(Refusal::Strays),
+        () if keeps_to_waypoints && !hop.on_detour => Err(Refusal::Strays),
+        () if packet.rule == Rule::BoundUnmetered && routes.is_metered(hop.link) => Err(Refusal::Strays),
         () if packet.visited >= packet.ttl.into() => Err(Refusal::Expired),
         () => Ok(hop),
     }

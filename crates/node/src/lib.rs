@@ -9,6 +9,7 @@
 //! | `node` | the parts below, and the order of a turn |
 //! | `answers`, `drain` | the clients' requests that are under way; the node's drain |
 //! | `prefixes`, `records` | other nodes' prefixes, guards and conflicts; each route's last changes, and what goes to the history, `neap sla` and the change log |
+//! | `rules` | the rules about paths that packets have needed, and the announcers that stand in where one allows no path |
 //! | `finding` | the finder of tunnels, its visits, and the peers that it adds |
 //! | `policy` | the spreading of the fleet's policy by tunnels and visits, and which neighbours it admits |
 //! | `restart` | the stages of this node's start and stop, and of other nodes' restarts |
@@ -31,6 +32,7 @@ mod policy;
 mod prefixes;
 mod records;
 mod restart;
+mod rules;
 pub mod saved;
 mod sealing;
 mod transmit;

@@ -8,6 +8,7 @@ use neap_config::Config;
 use neap_core::wire::Pause;
 use neap_core::{Event, LinkId, NodeId, Record, Router, Span, Time};
 use neap_host::Host;
+use neap_packet::Rulebook;
 use neap_plane::{Envelope, RESTART_WAIT, Snapshot, Unsent};
 use neap_tunnel::VisitMessage;
 
@@ -23,6 +24,7 @@ use crate::policy::Policies;
 use crate::prefixes::Prefixes;
 use crate::records::{Records, Sla};
 use crate::restart::{CatchingUp, Handover, Restarts, Shutdown, Startup, ToRemember};
+use crate::rules::Rules;
 use crate::sealing::Sealing;
 
 const SAVE_EVERY: Span = Span::secs(60);
@@ -46,6 +48,7 @@ pub struct Node {
     policies: Policies,
     sealing: Sealing,
     finding: Finding,
+    rules: Rules,
     drains: Drains,
     startup: Startup,
     shutdown: Shutdown,
@@ -78,6 +81,7 @@ impl Node {
             router.refuse_transit();
         }
         plane.traffic.classes.configure(&config.classes);
+        plane.traffic.wishes.set_bell(plane.bell());
         let (routed, log, out) = Default::default();
         let mut cx = Context { config, router, routed, plane, started: now, wall, log, out };
         let peers = Peers::new(device, saved.peers.clone());
@@ -99,6 +103,7 @@ impl Node {
                 handover.as_mut().map(|it| std::mem::take(&mut it.sealing)),
             ),
             finding: Finding::new(now, &cx.config, &saved.peers.found),
+            rules: Rules::default(),
             host: HostView::default(),
             drains: Drains::new(saved.drained),
             prefixes: Prefixes::new(now, &cx.config, &host.record, saved),
@@ -158,6 +163,7 @@ impl Node {
             self.prefixes.deadline(&self.cx),
             self.policies.deadline(),
             self.sealing.deadline(),
+            self.rules.deadline(),
             if self.shutdown.has_begun() { Time::NEVER } else { self.finding.deadline() },
             self.startup.deadline(&self.cx),
             self.shutdown.deadline(self.last_turn),
@@ -354,7 +360,12 @@ impl Node {
     fn reconfigure(&mut self, now: Time, config: Arc<Config>) {
         let addresses = config.addresses.iter().map(|address| address.addr()).collect();
         let old = self.cx.plane.snapshot.load_full();
-        self.cx.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
+        // New tenants must not meet the rules of the old tags, so bound packets wait for the end of the turn.
+        let rules = match config.tenants == self.cx.config.tenants {
+            true => old.rules.clone(),
+            false => Arc::new(Rulebook { awaits_policy: old.rules.awaits_policy, ..Rulebook::default() }),
+        };
+        self.cx.plane.snapshot.store(Arc::new(Snapshot { addresses, rules, ..Snapshot::clone(&old) }));
         self.prefixes.reconfigure(&config);
         self.policies.enforce_tenants(&self.cx, &config);
         self.cx.plane.traffic.classes.configure(&config.classes);
@@ -374,6 +385,7 @@ impl Node {
     /// Makes the node's drain and its peers those of the configuration.
     fn follow_config(&mut self, now: Time) {
         self.sla.far_ends.follow_tenants(&self.cx, now, self.policies.is_uninstructed(&self.cx.config));
+        self.rules.reconfigure(&self.cx, self.policies.is_uninstructed(&self.cx.config));
         self.drains.enforce(&mut self.cx, now, &self.peers, &mut self.records);
         self.finding.follow_config(&mut self.cx, now);
         self.follow_peers(now);
@@ -403,7 +415,9 @@ impl Node {
 
     /// Makes this the node's own record, with the mark of a drain or a stop.
     fn announce(&mut self, now: Time, mut record: Record) {
+        record.set_tags(&self.cx.config.tags);
         if let Some(roles) = &mut record.roles {
+            roles.rules = Some(self.rules.digest);
             roles.tenants = self.cx.plane.traffic.tenants.rules().digest();
             roles.sealing_run = self.sealing.run();
             roles.drained = self.drains.is_node_drained() || self.shutdown.has_begun();
@@ -451,6 +465,7 @@ impl Node {
                     prefixes.record_changed(cx, now, node);
                     restarts.record_changed(cx, now, node);
                     self.sealing.record_changed(cx, now, node);
+                    self.rules.record_changed(cx, node);
                 }
                 Event::LinkUp { link, neighbour } => {
                     restarts.pauses.link_up(now, link, neighbour);
@@ -509,12 +524,14 @@ impl Node {
         });
         self.sla.far_ends.publish(cx, now, prefixes, &refresh.changes);
         let keys = self.sealing.take_keyring(now);
+        let rules = self.rules.advance(cx, now, prefixes.directory(), restarts);
         let version = Some(cx.router.table_version());
         if version != self.published_version
             || prefix_table.is_some()
             || tunnels.is_some()
             || awaited.is_some()
             || keys.is_some()
+            || rules.is_some()
         {
             self.published_version = version;
             let awaited = awaited.unwrap_or_else(|| old.awaited.clone());
@@ -528,6 +545,7 @@ impl Node {
             cx.plane.snapshot.store(Arc::new(Snapshot {
                 table,
                 prefixes: prefix_table.unwrap_or_else(|| old.prefixes.clone()),
+                rules: rules.unwrap_or_else(|| old.rules.clone()),
                 tunnels: tunnels.unwrap_or_else(|| old.tunnels.clone()),
                 addresses: old.addresses.clone(),
                 tcp_mtu: Snapshot::tcp_mtu(&cx.config),
@@ -594,7 +612,7 @@ impl Node {
 /// Clients' requests, and other nodes' errands.
 impl Node {
     fn view(&self) -> View<'_> {
-        let Self { cx, peers, prefixes, policies, sealing, finding, host, records, sla, .. } = self;
+        let Self { cx, peers, prefixes, policies, sealing, finding, rules, host, records, sla, .. } = self;
         View {
             cx,
             peers,
@@ -602,6 +620,7 @@ impl Node {
             policies,
             sealing,
             finding,
+            rules,
             host,
             records,
             sla,
@@ -645,7 +664,7 @@ impl Node {
     }
 
     fn poll_whys(&mut self, now: Time) {
-        for pending in self.whys.poll(&mut self.cx, now) {
+        for pending in self.whys.poll(&mut self.cx, now, &mut self.rules) {
             let answer = self.view().explain_traced(now, &pending);
             self.cx.out.answer(pending.client, answer);
         }
@@ -711,6 +730,7 @@ impl Node {
                 let advice = self.finding.advice(now, &self.cx.config, &self.peers, measure);
                 advice.map_or_else(Answer::refused, Answer::Advice)
             }
+            Errand::Constraints => Answer::Constraints(self.view().constraints()),
             Errand::Known => Answer::Known(self.view().known_ids()),
             Errand::Suspects => Answer::Suspects(self.view().suspects()),
             Errand::Turn { drain, seconds } => {

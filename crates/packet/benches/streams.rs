@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use neap_core::{BlockId, NodeId, Time};
-use neap_packet::{Dissection, Fate, Header, IpPacket, Recorder, Stamp, Tenancy, Traffic};
+use neap_packet::{Dissection, Fate, Header, IpPacket, Recorder, Stamp, Traffic};
 
 const PACKETS: u32 = 4_000_000;
 const BATCH: u32 = 64;
@@ -19,7 +19,7 @@ fn cost(traffic: &Arc<Traffic>, thread: u8, nodes: u32, is_egress: bool) -> f64 
     // Each thread has its own flow. The two addresses change by opposite amounts, which keeps the checksums.
     (bytes[12], bytes[16]) = (bytes[12] + thread, bytes[16] - thread);
     let packet = IpPacket::parse(&mut bytes).unwrap();
-    let mut placed = recorder.place(Time(0), NodeId(1), &Dissection::of(&packet), Tenancy::NONE, None);
+    let mut placed = recorder.place(Time(0), NodeId(1), &Dissection::of(&packet), <_>::default(), None);
     let (header, start) = (Header::plain(NodeId(1)), Instant::now());
     for number in 0..PACKETS {
         let (now, packet) = (Time((number - number % BATCH).into()), black_box(&packet));

@@ -23,7 +23,8 @@ fn send(traffic: &Arc<Traffic>, flows: usize, detours: Option<&Detours>) -> f64 
         bytes[20..24].copy_from_slice(&flow.to_be_bytes());
         let (packet, dest) = (IpPacket::parse(&mut bytes).unwrap(), NodeId((flow % 900) as u16));
         let packet = Dissection::of(&packet);
-        let placed = black_box(recorder.place(now, dest, &packet, Tenancy::NONE, detours));
+        let class = recorder.classify(&packet, Tenancy::NONE);
+        let placed = black_box(recorder.place(now, dest, &packet, (class, <_>::default()), detours));
         recorder.count_flow(now, placed, &packet, 1000);
         recorder.count_sender(now, LinkId(0), NodeId(1), dest, (Priority::Normal, false), 1000);
         if number % BATCH == 0 {
@@ -39,7 +40,7 @@ fn classes() -> Vec<Class> {
         let ports = Some(vec![1000 + 20 * nth..=1009 + 20 * nth]);
         let from = Some(vec![format!("10.{}.{}.0/24", nth / 100, nth % 100 * 2).parse().unwrap()]);
         let matches = vec![Match { ports, to: from.clone(), from, ..Match::default() }];
-        Class { name: nth.to_string(), matches, priority: Priority::High, protect: false }
+        Class { name: nth.to_string(), matches, priority: Priority::High, protect: false, metered: None }
     };
     (0..1000).map(class).collect()
 }

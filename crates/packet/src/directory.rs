@@ -92,6 +92,10 @@ pub struct Directory {
     refiltered: bool,
 }
 
+/// What a further [choice](Directory::choose) among a prefix's nodes must remember.
+#[derive(Debug, Default)]
+pub struct Choice(Entry);
+
 /// Sorts by address, and a prefix before those inside it.
 fn in_order(prefixes: impl IntoIterator<Item = IpNet>) -> Vec<IpNet> {
     let mut prefixes = Vec::from_iter(prefixes);
@@ -208,6 +212,31 @@ impl Directory {
     /// The nodes on whose account the prefix is the overlay's.
     pub fn claimants(&self, prefix: IpNet) -> impl Iterator<Item = NodeId> {
         self.entries.get(&prefix).into_iter().flat_map(|entry| entry.claimants())
+    }
+
+    /// Chooses among the prefix's nodes as [`Self::refresh`] does, for traffic to which they are as near as `metric` says.
+    pub fn choose(
+        &self,
+        now: Time,
+        prefix: IpNet,
+        Choice(choice): &mut Choice,
+        metric: impl Fn(NodeId) -> Metric,
+    ) -> Option<NodeId> {
+        choice.copy_claims(self.entries.get(&prefix)?);
+        let metric = |node| match metric(node) {
+            metric if metric < RESTARTING && self.is_failing_exit(node, prefix) => metric + DARK,
+            metric => metric,
+        };
+        let patience = if is_default(prefix) { LASTING } else { Span::ZERO };
+        let is_drained =
+            |node| self.drained.contains(&node) && !(is_default(prefix) && self.stopping.contains(&node));
+        choice.chosen = choice.choose((now, patience), self.me, is_drained, metric);
+        choice.chosen
+    }
+
+    /// The nodes that may serve the prefix.
+    pub fn servers(&self, prefix: IpNet) -> impl Iterator<Item = NodeId> {
+        self.entries.get(&prefix).into_iter().flat_map(|entry| entry.eligible())
     }
 
     /// Whether more than one node may serve the prefix.

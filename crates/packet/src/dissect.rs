@@ -133,6 +133,12 @@ pub struct Dissection<'a> {
 impl<'a> Dissection<'a> {
     #[inline(always)]
     pub fn of(packet: &'a IpPacket<'_>) -> Self {
+        Self::of_view(packet.view())
+    }
+
+    /// The same for what may be only the start of a packet.
+    #[inline(always)]
+    pub(crate) fn of_view(packet: IpView<'a>) -> Self {
         let plain = Self::outermost(packet);
         if let Some(port) = wrapper_port(&plain.transport)
             && let Some(unwrapped) = plain.unwrapped(port)
@@ -144,8 +150,8 @@ impl<'a> Dissection<'a> {
 
     /// Does not look inside VXLAN or Geneve.
     #[inline(always)]
-    pub(crate) fn outermost(packet: &'a IpPacket<'_>) -> Self {
-        let (outer, transport) = (packet.view(), packet.transport());
+    pub(crate) fn outermost(outer: IpView<'a>) -> Self {
+        let transport = outer.into_transport();
         let (hash, is_fragment) = (outer.hash_with(transport.protocol_and_ports()), transport.fragment);
         Self { outer, inner: outer, transport, wrapper: None, hash, is_fragment }
     }

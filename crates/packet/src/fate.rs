@@ -24,6 +24,10 @@ pub enum Fate {
     ForeignSource,
     /// This node's tenants do not allow it.
     Forbidden,
+    /// Its rule allows no path that exists.
+    Disallowed,
+    /// Its rule, or a path for that, has yet to be worked out.
+    Pending,
     /// The tunnel marked it as congested, and its sender knows no such mark.
     Congested,
     /// One of a protected packet and its copy, of which the other has been delivered.
@@ -40,4 +44,11 @@ pub enum Fate {
     Unopened,
     /// Sealed for this node, which has opened it before.
     Replayed,
+}
+
+impl Fate {
+    /// Whether the packet lacks only what the control thread is now preparing for it.
+    pub fn awaits_preparation(self) -> bool {
+        matches!(self, Self::NoKey | Self::Pending)
+    }
 }

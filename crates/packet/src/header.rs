@@ -176,6 +176,12 @@ impl Slots<'_> {
         })
     }
 
+    /// All slots as they are written.
+    pub(crate) fn words(self) -> impl Iterator<Item = LinkId> {
+        let all = std::iter::successors(self.split_first(), |(_, rest)| rest.split_first());
+        all.map(|(link, _)| link.unwrap_or(LinkId(EMPTY_SLOT)))
+    }
+
     /// The waypoints up to the first empty slot.
     pub fn waypoints(self) -> impl Iterator<Item = LinkId> + Clone {
         std::iter::successors(self.split_first(), |(_, rest)| rest.split_first()).map_while(|(link, _)| link)
@@ -242,6 +248,15 @@ impl<'a> DataPacket<'a> {
     #[inline]
     pub fn ingress(&self, sender: NodeId) -> NodeId {
         self.listed.first().map_or(sender, |&id| NodeId(u16::from_be_bytes(id)))
+    }
+
+    /// The node that this relay must send it to, if it is bound. See [`Fixed::next_node_offset`].
+    #[inline]
+    pub fn next_node(&self) -> NodeId {
+        match (self.slots, self.slots.len().checked_sub(self.listed.len() + 1)) {
+            (Slots::Carried(slots), Some(before @ 1..)) => NodeId(u16::from_be_bytes(slots[before])),
+            _ => self.header.dest,
+        }
     }
 
     /// How many nodes have relayed it.

@@ -35,6 +35,7 @@ mod protection;
 mod queue;
 mod ranges;
 mod reached;
+mod rules;
 pub mod sealed;
 pub mod sizing;
 mod stranded;
@@ -47,7 +48,7 @@ mod view;
 
 pub use class::{Class, ClassId, ClassTotal, Classes, Contradiction, LARGEST_VNI, Match, first_hidden};
 pub use directory::{
-    AWAIT, Change, Conflict, ConflictKind, Directory, Guards, LINGER, RESTARTING, Recollection,
+    AWAIT, Change, Choice, Conflict, ConflictKind, Directory, Guards, LINGER, RESTARTING, Recollection,
 };
 pub use dissect::{Dissection, FlowHeaders, Wrapper};
 pub use fate::Fate;
@@ -65,9 +66,13 @@ pub use prefix_table::PrefixTable;
 pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessions, Window};
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
 pub use reached::TunnelEnds;
+pub use rules::{Allowed, Dropping, RuleTotal, Rulebook, Substitute, Terms, Wish};
 pub use stranded::Stranded;
 pub use switch::{Switch, legacy};
-pub use tenant::{Denial, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, UNFORWARDED_HOP_LIMIT};
+pub use tenant::{
+    Bounds, Denial, Region, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, UNFORWARDED_HOP_LIMIT,
+    is_inside,
+};
 pub use traffic::{
     Arrived, Connections, ExitProbe, ExitProbes, FORGET_AFTER, Placement, Recorder, RefusedFlows,
     SavedAnycast, Traffic, TrafficTotals,

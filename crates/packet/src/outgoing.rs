@@ -1,7 +1,7 @@
 //! What the switch hands on: packets for a tunnel, and packets for the host.
 
 use neap_core::{LinkId, NodeId};
-use neap_header::{Fixed, WORD};
+use neap_header::{Fixed, Rule, WORD};
 use neap_sealing::SealingKey;
 
 use crate::fate::Fate;
@@ -52,7 +52,9 @@ impl Outgoing<'_> {
         let mut packet = *self;
         packet.header.tenant.take_if(|_| neighbour == self.header.dest && !self.header.is_sealed);
         let kept = self.slots.len().checked_sub(packet.size().saturating_sub(limit).div_ceil(WORD))?;
-        self.slots.waypoints().next().is_none().then_some(Self { slots: Slots::Empty(kept), ..packet })
+        let is_spare = self.slots.is_empty()
+            || self.header.rule == Rule::AnyPath && self.slots.waypoints().next().is_none();
+        is_spare.then_some(Self { slots: Slots::Empty(kept), ..packet })
     }
 }
 

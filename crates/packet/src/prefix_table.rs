@@ -103,15 +103,23 @@ impl PrefixTable {
     }
 
     pub(crate) fn lookup_with_standby(&self, address: IpAddr) -> Option<(NodeId, Option<NodeId>)> {
-        let (lost, mut slot) =
-            self.slots.longest(address).filter(|&it| !self.is_kept_from_exit(address, it))?;
-        if slot.service == Service::Lost {
-            let stands_in = |&(wider, slot): &(u8, &Slot)| {
-                slot.service != Service::Lost && is_default(address, wider) == is_default(address, lost)
-            };
-            slot = self.slots.cover(address).rfind(stands_in)?.1;
-        }
+        let (_, slot) = self.serving(address)?;
         if let Service::By(node) = slot.service { Some((node, slot.standby)) } else { None }
+    }
+
+    /// The prefix that packets for the address go by, if several nodes may announce it.
+    pub fn shared_prefix(&self, address: IpAddr) -> Option<IpNet> {
+        let (length, _) = self.serving(address).filter(|(_, slot)| slot.speakers.len() > 1)?;
+        Some(IpNet::new_assert(address, length).trunc())
+    }
+
+    fn serving(&self, address: IpAddr) -> Option<(u8, &Slot)> {
+        let longest @ (length, slot) =
+            self.slots.longest(address).filter(|&it| !self.is_kept_from_exit(address, it))?;
+        let stands_in = |&(wider, slot): &(u8, &Slot)| {
+            slot.service != Service::Lost && is_default(address, wider) == is_default(address, length)
+        };
+        if slot.service == Service::Lost { self.slots.cover(address).rfind(stands_in) } else { Some(longest) }
     }
 
     fn longest_claimed(&self, address: IpAddr) -> Option<(u8, &Slot)> {

@@ -12,6 +12,7 @@ pub mod legacy;
 mod messages;
 mod protect;
 mod relay;
+mod rules;
 mod sealing;
 
 use std::sync::Arc;

@@ -7,12 +7,14 @@ use neap_sealing::{Keyring, SealingKey, Sender};
 
 use crate::fate::Fate;
 use crate::prefix_table::PrefixTable;
+use crate::rules::Rulebook;
 
 /// The state that a batch of packets is forwarded by.
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     pub table: &'a Table,
     pub prefixes: &'a PrefixTable,
+    pub rules: &'a Rulebook,
     /// This node's own addresses, which its ICMP errors come from.
     pub addresses: &'a [IpAddr],
     /// TCP that enters or leaves the overlay here is asked to send no larger packets.

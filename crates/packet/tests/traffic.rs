@@ -60,7 +60,9 @@ impl Ingress {
     fn send_packet(&mut self, packet: &mut [u8], bytes: usize) -> (FlowId, PathId) {
         let packet = IpPacket::parse(packet).unwrap();
         let packet = Dissection::of(&packet);
-        let placed = self.recorder.place(self.now, DEST, &packet, Tenancy::NONE, self.detours.as_ref());
+        let class = self.recorder.classify(&packet, Tenancy::NONE);
+        let placed =
+            self.recorder.place(self.now, DEST, &packet, (class, <_>::default()), self.detours.as_ref());
         self.recorder.count_flow(self.now, placed, &packet, bytes);
         (placed.flow, placed.path)
     }

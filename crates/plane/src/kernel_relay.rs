@@ -74,6 +74,7 @@ impl Tunnel {
         built_in.inspect(|built_in| built_in.way.wanted.store(self.path_hash(), Relaxed));
         link.limit.store(self.limit.map_or(0, |limit| limit + self.saved_by_kernel()) as u32, Relaxed);
         link.copied_tos.store(self.copied.into(), Relaxed);
+        link.is_metered.store(port.is_metered.into(), Relaxed);
         self.share_barred_marks(link);
         let end =
             |tag: neap_core::EpochTag| End { device, neighbour: port.neighbour.0, tag: tag.0 as u16 }.pack();

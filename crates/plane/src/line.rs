@@ -107,9 +107,9 @@ impl Line {
         !self.leaving.is_empty()
     }
 
-    /// The memory that it takes while it waits for a key, and the node that this is to come from.
+    /// The memory that it takes while it waits for a key or for its rule's path, and the node that this is for.
     pub fn awaited_key(&self) -> Option<(NodeId, usize)> {
-        let dest = self.stuck.back().filter(|it| it.fate == Fate::NoKey)?.dest?;
+        let dest = self.stuck.back().filter(|it| it.fate.awaits_preparation())?.dest?;
         Some((dest, self.stuck.iter().map(Packet::size).sum()))
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use neap_config::{Config, NARROW_MTU};
 use neap_core::{NodeId, Rate, Table, Time};
-use neap_packet::{PrefixTable, Stamp, View, sealed};
+use neap_packet::{PrefixTable, Rulebook, Stamp, View, sealed};
 use neap_sealing::Keyring;
 
 use crate::awaited::Awaited;
@@ -16,6 +16,7 @@ use crate::tunnel::Tunnels;
 pub struct Snapshot {
     pub table: Table,
     pub prefixes: Arc<PrefixTable>,
+    pub rules: Arc<Rulebook>,
     pub tunnels: Arc<Tunnels>,
     pub addresses: Arc<[IpAddr]>,
     pub tcp_mtu: u16,
@@ -29,6 +30,7 @@ impl Snapshot {
         Self {
             table: Table::new(config.id),
             prefixes: Arc::default(),
+            rules: Arc::default(),
             tunnels: Arc::default(),
             addresses: config.addresses.iter().map(|address| address.addr()).collect(),
             tcp_mtu: Self::tcp_mtu(config),
@@ -55,6 +57,7 @@ impl Snapshot {
         View {
             table: &self.table,
             prefixes: &self.prefixes,
+            rules: &self.rules,
             addresses: &self.addresses,
             tcp_mtu: self.tcp_mtu,
             keys: self.keys.as_deref(),

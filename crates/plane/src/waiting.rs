@@ -1,5 +1,5 @@
 //! Packets that wait for a daemon that is restarting, this node's own or their destination's, for their ingress's record,
-//! or for the key that they are to be sealed with.
+//! for the key that they are to be sealed with, or for a path that their rule allows.
 //!
 //! Each is tried again with every new snapshot, with the trail that it came with, so waiting can cause no loop. Once
 //! one has found a way, those of its [`Line`] follow it in order, and at about the pace at which they came.
@@ -193,7 +193,7 @@ impl Waiting {
             return false;
         }
         // A node that never answers must leave room for the first packets to all others.
-        if let Some(dest) = packet.dest.filter(|_| packet.fate == Fate::NoKey && !is_moving) {
+        if let Some(dest) = packet.dest.filter(|_| packet.fate.awaits_preparation() && !is_moving) {
             let its = queue.keyless.entry(dest).or_default();
             if *its > most - used {
                 return false;
@@ -318,5 +318,5 @@ impl Drop for Serving<'_> {
 
 /// Whether news of a route, a prefix or a key can change this fate.
 pub fn may_mend(fate: Fate) -> bool {
-    matches!(fate, Fate::NoRoute | Fate::Revisit | Fate::ForeignSource | Fate::NoKey)
+    matches!(fate, Fate::NoRoute | Fate::Revisit | Fate::ForeignSource) || fate.awaits_preparation()
 }

@@ -45,6 +45,8 @@ pub enum Errand {
     Replies,
     /// Answered with those of the node's networks whose machines have sent through it in so many of the last milliseconds.
     Entering { since_ms: u32 },
+    /// Answered with the [`Constraint`](super::rules::Constraint)s of the node's classes and tenants.
+    Constraints,
     /// Answered with the ids of the nodes that the node remembers, reachable or not.
     Known,
     /// Answered with [`Suspect`]s.

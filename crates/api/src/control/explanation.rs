@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::flows::{Flow, Heaviest};
 use super::repair::RouteRepair;
 use super::route::{Detour, OwnTraffic};
+use super::rules::{Dropped, Ruling};
 
 /// Why traffic to one node goes the way it does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +31,12 @@ pub struct Explanation {
     pub wayless: bool,
     /// Why this node's tenants refuse packets to that address, if they do.
     pub forbidden: Option<String>,
+    /// The rule of the traffic to that address, unless it is the usual one. Then `paths` has only those that it allows.
+    #[serde(default)]
+    pub rule: Option<Ruling>,
+    /// Of any traffic for the node.
+    #[serde(default)]
+    pub dropped_by_rules: Vec<Dropped>,
     /// Absent unless packets for the node are sealed from end to end.
     pub sealing: Option<super::sealing::Session>,
     /// Nothing if the node is unreachable.
@@ -133,6 +140,8 @@ pub struct Hop {
     /// Known only once the tunnel has been measured, or from `bandwidth`.
     pub capacity_mbit: Option<f64>,
     pub overloaded: bool,
+    #[serde(default)]
+    pub metered: bool,
     /// Drained or shunned.
     pub last_resort: bool,
 }
@@ -146,6 +155,9 @@ pub struct Alternative {
     /// The part of that which packets spend inside the neighbour, waiting for a processor.
     #[serde(default)]
     pub relay_delay_ms: f64,
+    /// The path crosses a metered tunnel.
+    #[serde(default)]
+    pub metered: bool,
     /// The path crosses something that is drained, shunned or very lossy.
     pub last_resort: bool,
     /// How much longer the tunnel to the neighbour is avoided, because it kept dropping, stalling or failing.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use super::repair::Repair;
+use super::rules::RuleCount;
 use super::sla::{Buckets, Series};
 use super::tenants::{Tenant, Tenants};
 use super::{Class, Conflicts, Peer, PeerState, Status};
@@ -12,10 +13,11 @@ use crate::units::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
 
-const PER_PEER: [(&str, &str, Reading); 25] = [
+const PER_PEER: [(&str, &str, Reading); 26] = [
     ("up", "Whether the neighbour answers.", |peer| Some((peer.state == PeerState::Up).into())),
     ("drained", "Whether either end has drained the tunnel.", |peer| Some(peer.drained.into())),
     ("found", "Whether Neap has opened the tunnel by itself.", |peer| Some(peer.found.into())),
+    ("metered", "Whether either end says that the tunnel is metered.", |peer| Some(peer.metered.into())),
     ("shunned", "Whether the tunnel is a last resort because it kept failing.", |peer| {
         Some((peer.shunned_for_s > 0.0).into())
     }),
@@ -101,6 +103,20 @@ impl Page {
             "Packets dropped to keep it apart.",
             by_tenant(|it| it.refused),
         );
+    }
+
+    /// A series appears only once its class and tenant have counted something. That of no tenant has an empty label.
+    fn rules(&mut self, counts: &[RuleCount]) {
+        let samples = |count: fn(&RuleCount) -> u64| {
+            counts.iter().map(move |it| {
+                let tenant = label("tenant", it.tenant.as_deref().unwrap_or_default());
+                (format!("{},{tenant}", label("class", &it.class)), count(it) as f64)
+            })
+        };
+        let help = "The bytes that entered the overlay here, once for each metered tunnel on their path.";
+        self.family("metered_bytes_total", help, samples(|it| it.metered_bytes));
+        let help = "The packets that entered the overlay here, and had no path that their rule allows.";
+        self.family("rule_dropped_packets_total", help, samples(|it| it.dropped_packets));
     }
 
     fn single(&mut self, name: &str, help: &str, value: impl Into<f64>) {
@@ -233,6 +249,7 @@ pub fn render(status: &Status, peers: &[Peer], sla: &[Series]) -> String {
     }
 
     page.tenants(&status.tenants);
+    page.rules(&status.rules);
     page.sla(sla);
     page.single(
         "sla_lost_destinations",

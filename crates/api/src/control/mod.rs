@@ -16,6 +16,7 @@ pub mod reading;
 pub mod repair;
 mod request;
 mod route;
+pub mod rules;
 pub mod sealing;
 pub mod sla;
 pub mod tenants;
@@ -160,6 +161,15 @@ pub struct Status {
     pub classes: Vec<Class>,
     #[serde(default)]
     pub tenants: tenants::Tenants,
+    /// This node's tags, as they are in force.
+    #[serde(default)]
+    pub tags: Vec<String>,
+    /// For each class and tenant that has crossed a metered tunnel, or been dropped by its rule.
+    #[serde(default)]
+    pub rules: Vec<rules::RuleCount>,
+    /// The latest few.
+    #[serde(default)]
+    pub dropped_by_rules: Vec<rules::Dropped>,
     pub counters: Counters,
 }
 
@@ -277,6 +287,8 @@ pub struct DataCounters<T = u64> {
     pub source_drops: T,
     /// Refused by this node's tenants.
     pub tenant_drops: T,
+    /// Its class's `metered` or its tenant's `within` allows no path that exists.
+    pub rule_drops: T,
     /// For this node, but meant for one link.
     pub link_local_drops: T,
     /// Marked as congested beneath the tunnel, though the packet inside takes no such mark.
@@ -368,6 +380,9 @@ pub struct Peer {
     /// Neap has opened the tunnel by itself, and is now emptying it so as to close it.
     #[serde(default)]
     pub found: bool,
+    /// Either end says that the tunnel's bytes are paid for.
+    #[serde(default)]
+    pub metered: bool,
     #[serde(default)]
     pub closing: bool,
     /// The tunnel drops or fragments large datagrams, so those over this many bytes go in pieces.
@@ -456,6 +471,7 @@ pub enum Answer {
     Heirs(Vec<errand::Heir>),
     Replies(Vec<errand::Replies>),
     Known(Vec<u16>),
+    Constraints(Vec<rules::Constraint>),
     Advice(found::Advice),
     Suspects(Vec<errand::Suspect>),
     Entering(std::collections::BTreeSet<IpNet>),

@@ -5,7 +5,7 @@
 use core::sync::atomic::Ordering::Relaxed;
 
 use neap_header::step::{self, Hop, Routes, Transit};
-use neap_header::{COPY_OPTION, EMPTY_SLOT, Fixed, WORD, ecn};
+use neap_header::{COPY_OPTION, EMPTY_SLOT, Fixed, Rule, WORD, ecn};
 
 use super::datagram::{Aligned, Datagram, difference, narrow};
 use super::kernel::{self, Action, Stage};
@@ -44,6 +44,10 @@ impl<'a> Routes for &'a State {
         let end = End::unpack(link.outbound.load(Relaxed));
         (end.device != 0).then_some((end.neighbour, (link, end)))
     }
+
+    fn is_metered(&self, link: u16) -> bool {
+        self.link(link.into()).is_none_or(|link| link.is_metered.load(Relaxed) != 0)
+    }
 }
 
 /// A packet for another node, and what has been decided about it. It is filled in step by step, as BPF's functions return
@@ -56,6 +60,7 @@ pub struct Plan {
     pub header_length: u8,
     trail: Aligned<TRAIL>,
     slot: [u8; WORD],
+    next_node: u16,
     /// The kind of the first option, or zero.
     first_option: u8,
     pub sender: Sender,
@@ -73,6 +78,7 @@ impl Plan {
             header_length: 0,
             trail: Aligned::ZERO,
             slot: [0; _],
+            next_node: 0,
             first_option: 0,
             sender: Sender::default(),
             device: 0,
@@ -207,7 +213,7 @@ pub fn must_follow(
 pub fn read_rest(
     header: &impl Header,
     most: usize,
-    Plan { fixed, header_length, trail: listed, slot, first_option, .. }: &mut Plan,
+    Plan { fixed, header_length, trail: listed, slot, next_node, first_option, .. }: &mut Plan,
 ) -> Option<()> {
     let (trail, mut end) = (fixed.slot_offset() - Fixed::SIZE, fixed.options_offset());
     if fixed.has_options() {
@@ -218,6 +224,8 @@ pub fn read_rest(
         return None;
     }
     (*header_length, *slot) = (end as u8, header.pair(fixed.slot_offset())?);
+    let named = fixed.next_node_offset().filter(|_| fixed.rule() != Rule::AnyPath);
+    *next_node = named.map_or(Some(fixed.dest()), |at| header.pair(at).map(u16::from_be_bytes))?;
     header.trail(listed, trail)
 }
 
@@ -236,6 +244,7 @@ pub fn decide(arrived: &Arrived<'_>, length: usize, plan: &mut Plan) -> Option<(
         dest,
         waypoint,
         rule: fixed.rule(),
+        next_node: plan.next_node,
         // The kernel lets no packet fall back on the vector, as its waypoint's link may only be closed for being paced.
         is_copy_or_test: true,
         visited: fixed.visited().into(),

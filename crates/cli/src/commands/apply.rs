@@ -19,10 +19,12 @@ use crate::policy::confirm::Confirmations;
 pub use crate::policy::confirm::{Reason, Unconfirmed};
 use crate::policy::conflicts::cut_off_by_conflict;
 use crate::policy::survey::Survey;
-use crate::policy::{changes, format, gateways, parting, tenants, trust, underlay};
+use crate::policy::{changes, format, gateways, parting, rules, tenants, trust, underlay};
 
 /// A node that is running has a route within this time of a start or a failure, as Repair promises.
 const HEARD_WITHIN: Duration = Duration::from_secs(10);
+/// A packet may wait 4 s for a restart on its way, and then a second in a queue.
+const UNDER_WAY_FOR: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -108,6 +110,7 @@ fn carry_out(
         if !args.force {
             trust::check(daemon, &survey, &policy, &mut check);
             format::check(daemon, &survey, &policy, &mut check);
+            rules::check(daemon, &survey, &policy, &mut check);
         }
         report.reinstated = survey.reinstated(&policy);
         report.verdict = Some(if report.reinstated.is_empty() { check.verdict() } else { Verdict::Unsafe });
@@ -142,6 +145,10 @@ fn carry_out(
     }
     let lines: Vec<_> = by_reason.iter().map(|(why, names)| format!("{}: {why}", names.join(", "))).collect();
     ensure!(lines.is_empty(), "the policy is applied, but not confirmed by:{}", indented(&lines));
+    if rules::may_tighten(survey.held.as_ref(), &policy) {
+        say(&format!("waiting {} s, until no packet of the old rules is under way", UNDER_WAY_FOR.as_secs()));
+        daemon.sleep(UNDER_WAY_FOR);
+    }
     // A node whose file has it seal from its start needs no time, and neither does a new fleet.
     let was_strict =
         survey.status.sealing.is_some_and(|it| it.strict) && survey.held.is_none_or(|it| it.sealed);

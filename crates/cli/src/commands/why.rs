@@ -14,7 +14,11 @@ pub(super) fn why(destination: &str, sender: &Sender, local: bool, query: &Query
         return query.show(&request(true), |why| tables::why(&why));
     }
     if !query.json {
-        let known: Explanation = query.socket.ask(&request(true))?;
+        let mut known: Explanation = query.socket.ask(&request(true))?;
+        // Nothing has needed a path for the rule yet.
+        if known.rule.as_ref().is_some_and(|it| it.pending) {
+            known = query.socket.ask(&request(false))?;
+        }
         print(&tables::why(&known))?;
         if known.paths.is_empty() {
             return Ok(());

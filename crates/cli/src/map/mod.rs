@@ -10,6 +10,7 @@ mod page;
 pub mod questions;
 mod refusals;
 mod rehearsals;
+mod rules;
 pub mod shared;
 mod single_points;
 mod structure;

@@ -13,7 +13,7 @@ use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key, measure, susp
 use super::rehearsals::Rehearsals;
 use super::shared::{Choice, Handover, Shared, announcers, handover};
 use super::watch::Watch;
-use super::{refusals, structure};
+use super::{refusals, rules, structure};
 use crate::check::{Check, Verdict};
 use crate::columns::mbit;
 
@@ -134,6 +134,7 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Fo
     let map = census(daemon, true)?;
     let drain = subject(daemon, &map, status.id, peers)?;
     let mut check = structure::check(&map, status.id, &drain);
+    check.merge(rules::check(daemon, &map, &status, &drain)?);
     check.merge(shared.check(daemon, &map));
     let announcers = announcers(daemon, (status.id, &status.prefixes))?;
     check.merge(refusals::check(

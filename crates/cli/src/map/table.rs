@@ -18,12 +18,14 @@ pub(super) fn node_row(node: &Node) -> [String; 7] {
     };
     let wayless =
         format!("no way to {}", list(&Vec::from_iter(node.wayless.iter().map(ToString::to_string))));
+    let tagged = format!("tagged {}", node.tags.join(" "));
     let notes = [
         (true, state),
         (node.duplicate_id, "duplicate id"),
         (!node.wayless.is_empty(), &wayless),
         (node.drained, "drained"),
         (node.never_transit, "never transit"),
+        (!node.tags.is_empty(), &tagged),
         (node.host_delay_ms > 0.0, "slow host"),
         (node.tenants_differ, if node.tenants.is_some() { "other tenants" } else { "no tenants known" }),
         (node.policy.as_ref().is_some_and(|it| it.version > 0 && !it.stored), "policy not stored"),
@@ -50,6 +52,7 @@ pub(super) fn tunnel_row(it: &Tunnel) -> [String; 10] {
         (it.relapsing, "relapsing"),
         (it.uplink.is_some(), "shared uplink"),
         (it.found, "found"),
+        (it.metered, "metered"),
     ];
     // A bound that would show as zero says nothing.
     let capacity = it.capacity_mbit.filter(|&mbit| it.measured || mbit >= 0.1);

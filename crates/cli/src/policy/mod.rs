@@ -7,6 +7,7 @@ pub mod format;
 pub mod gateways;
 pub mod hazards;
 pub mod parting;
+pub mod rules;
 pub mod survey;
 pub mod tenants;
 pub mod trust;

@@ -5,6 +5,7 @@ mod flows;
 mod history;
 mod policy;
 mod repair;
+mod rules;
 mod sealing;
 mod sla;
 mod tenants;
@@ -74,6 +75,7 @@ pub fn status(status: &Status) -> String {
             .into_iter()
             .chain(status.sealing.as_ref().map(|it| ("end to end", sealing::state(it))))
             .chain(found)
+            .chain((!status.tags.is_empty()).then(|| ("tags", status.tags.join(", "))))
             .chain(tenants)
             .chain(slow)
             .chain(relay)
@@ -106,6 +108,7 @@ pub fn status(status: &Status) -> String {
         .chain(tenants::warnings(&status.tenants))
         .chain(status.policy.iter().flat_map(policy::notes))
         .chain(status.sealing.iter().flat_map(sealing::notes))
+        .chain(status.dropped_by_rules.iter().map(rules::dropped))
         .chain(conflicts)
         .collect::<Vec<_>>()
         .join("\n");
@@ -115,6 +118,7 @@ pub fn status(status: &Status) -> String {
         classes(&status.classes),
         repair::by_class(&status.classes).unwrap_or_default(),
         tenants::used(&status.tenants),
+        rules::counts(&status.rules),
         counters,
     ]
     .into_iter()
@@ -161,6 +165,7 @@ pub fn peers(peers: &[Peer]) -> String {
             (true, false) => format!("{state}, found"),
             (false, _) => state,
         };
+        let state = if peer.metered { format!("{state}, metered") } else { state };
         let state = match (peer.drained_here, peer.drained) {
             (true, _) => format!("{state}, drained"),
             (false, true) => format!("{state}, drained at the far end"),
@@ -324,6 +329,10 @@ pub fn why(why: &Explanation) -> String {
     }
     opening
         .extend(why.forbidden.iter().map(|cause| format!("\nBut the tenants refuse this traffic: {cause}.")));
+    let dropped =
+        why.dropped_by_rules.iter().filter(|_| why.rule.as_ref().is_none_or(|it| it.obstacle.is_none()));
+    let rules = why.rule.iter().map(rules::ruling).chain(dropped.map(rules::dropped));
+    opening.extend(rules.map(|line| format!("\n{line}")));
     for other in &why.other_announcers {
         let away = other.metric_ms.map_or("unreachable".into(), |ms| format!("{} away", millis(Some(ms))));
         let drained = if other.drained { ", and drained" } else { "" };
@@ -381,8 +390,12 @@ fn path(path: &TracedPath, why: &Explanation) -> String {
     let row = |(hop, number): (&Hop, u32)| {
         let slow = host_delay(hop.relay_delay_ms).map(|wait| format!("slow host: {wait}"));
         let bulk = format!("{} is bulk", mbit(Some(hop.bulk_mbit)));
-        let notes =
-            [(hop.overloaded, "overloaded"), (hop.bulk_mbit > 0.0, &bulk), (hop.last_resort, "last resort")];
+        let notes = [
+            (hop.overloaded, "overloaded"),
+            (hop.bulk_mbit > 0.0, &bulk),
+            (hop.metered, "metered"),
+            (hop.last_resort, "last resort"),
+        ];
         let notes: Vec<_> =
             notes.iter().filter(|note| note.0).map(|note| note.1).chain(slow.as_deref()).collect();
         [
@@ -411,6 +424,9 @@ fn path(path: &TracedPath, why: &Explanation) -> String {
     match path.detour {
         None if why.detours.is_empty() => format!("All traffic, by {by}:\n{rest}"),
         None => format!("The next hop's path, by {by}, carries {}:\n{rest}", load(path.traffic)),
+        Some(_) if why.rule.as_ref().is_some_and(|it| it.metered == "never" || !it.within.is_empty()) => {
+            format!("A path that the rule allows, by {by}, carries {}:\n{rest}", load(path.traffic))
+        }
         Some(_) => format!("A detour, by {by}, carries {}:\n{rest}", load(path.traffic)),
     }
 }
@@ -426,7 +442,11 @@ fn standing(alternative: &Alternative, why: &Explanation) -> String {
             age(alternative.relapsing_for_s.ceil())
         ),
         Standing::InUse if alternative.last_resort => "in use, as a last resort".into(),
+        Standing::InUse if alternative.metered => "in use, though it crosses a metered tunnel".into(),
         Standing::InUse => "in use".into(),
+        Standing::Slower if alternative.metered && !alternative.last_resort => {
+            "crosses a metered tunnel".into()
+        }
         Standing::Slower if alternative.last_resort => {
             "a last resort: drained, shunned or very lossy on the way".into()
         }

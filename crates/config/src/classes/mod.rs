@@ -29,6 +29,7 @@ pub(crate) struct RawClass {
     entries: Option<Entries>,
     priority: Key,
     protect: Key,
+    pub metered: Key,
 }
 
 #[derive(Deserialize)]
@@ -121,7 +122,8 @@ impl Source<'_> {
         names: &mut BTreeSet<String>,
         tenants: Option<&BTreeSet<&str>>,
     ) -> Result<Class, Error> {
-        let (start, RawClass { name, entries, priority, protect }) = (Some(raw.span().start), raw.get_ref());
+        let (start, RawClass { name, entries, priority, protect, metered }) =
+            (Some(raw.span().start), raw.get_ref());
         let table = NamedTable { kind: "class", example: "games", lists: "`match` lists", start };
         let name = self.unique_name(table, name.as_ref(), names)?;
         let class = format!("class `{}`", Plain(&name));
@@ -145,7 +147,8 @@ impl Source<'_> {
             self.check(&format!("{class}: priority"), &text, |text| values::priority(text))
         })?;
         let protect = protect.as_ref().is_some_and(|it| it.get_ref().as_bool() == Some(true));
-        Ok(Class { name, matches, priority, protect })
+        let metered = self.class_metered(&format!("{class}: metered"), metered)?;
+        Ok(Class { name, matches, priority, protect, metered })
     }
 
     fn entry(&self, class: &str, raw: &RawMatch, tenants: Option<&BTreeSet<&str>>) -> Result<Match, Error> {

@@ -10,21 +10,9 @@ use super::tables::Inventory;
 use crate::config::Config;
 use crate::discover;
 use crate::source::{Error, Source};
-use crate::values::{interface_name, node_name};
+use crate::values::interface_name;
 
 impl Source<'_> {
-    /// Tags would do nothing in a fleet that has no directory to carry them.
-    pub(super) fn check_tags(&self, inventory: &Inventory, has_directory: bool) -> Result<(), Error> {
-        let (sites, nodes) =
-            (inventory.site.iter().map(|it| &it.tags), inventory.node.iter().map(|it| &it.tags));
-        sites.chain(nodes).flatten().try_for_each(|tag| {
-            self.check("tags", tag, |tag| match has_directory {
-                true => node_name(tag).map(drop),
-                false => Err("takes a policy of the second format; add format = 2 under [policy]".into()),
-            })
-        })
-    }
-
     /// Gives the policy's `[discover]`, which is empty if the inventory has none.
     pub(super) fn discover_table(
         &self,
@@ -91,12 +79,9 @@ impl Inventory {
             ("transit", (!config.transit).then_some(false.into())),
         ];
         let mut place = table(values);
-        let of_site = member.site.into_iter().flat_map(|site| &self.site[site].tags);
-        let mut tags = Vec::from_iter(of_site.chain(&member.node.tags).map(|it| it.get_ref().trim()));
-        tags.sort_unstable();
-        tags.dedup();
+        let tags = member.tags.iter().cloned().map(Value::from).collect();
         let keys = member.node.keys().map(|key| key.to_string().into()).collect();
-        add_lists(&mut place, [("tags", tags.into_iter().map(Value::from).collect()), ("keys", keys)]);
+        add_lists(&mut place, [("tags", tags), ("keys", keys)]);
         place
     }
 
@@ -111,7 +96,11 @@ impl Inventory {
 
     /// What does not follow from the tunnel's two nodes. Both arrays begin with the end `a`.
     fn details(&self, nodes: [&Member<'_>; 2], name: Option<&str>, ends: [&End<'_>; 2]) -> Table {
-        let mut tunnel = table([("name", name.map(Value::from)), ("bandwidth", ends[0].bandwidth.cloned())]);
+        let mut tunnel = table([
+            ("name", name.map(Value::from)),
+            ("bandwidth", ends[0].bandwidth.cloned()),
+            ("metered", ends[0].metered.map(Value::from)),
+        ]);
         for (side, near, far) in [("a", 0, 1), ("b", 1, 0)] {
             let endpoint = ends[near].endpoints[0].map(|it| self.with_port(it, nodes[near]).into_inner());
             // Between two nodes with keys, only a name tells the reader that the tunnel is an interface.

@@ -108,6 +108,9 @@ impl Inventory {
             settings.entry("site").or_insert(self.site[site].name.get_ref().as_str().into());
         }
         in_policy.extend(has_directory.then(|| settings.remove_entry("site")).flatten());
+        if !has_directory && !member.tags.is_empty() {
+            settings.insert("tags".into(), Vec::from_iter(member.tags.iter().cloned()).into());
+        }
         if member.node.public_key.is_some() {
             settings.entry("private_key_file").or_insert(DEFAULT_KEY_FILE.into());
         }
@@ -137,6 +140,7 @@ impl Inventory {
         for (far, name, end) in member.peers_in_order(all) {
             let mut peer = self.peer([member, &all[far]], name, &end)?;
             peer.extend(end.bandwidth.map(|bandwidth| ("bandwidth".to_owned(), bandwidth.clone())));
+            peer.extend(end.metered.filter(|_| !has_directory).map(|it| ("metered".to_owned(), it.into())));
             let table = format!("\n[[peer]]\n{peer}");
             // A visit needs keys, so a node could not fetch the directory that told it of an interface.
             match has_directory && !peer.contains_key("interface") {

@@ -14,6 +14,7 @@ use super::ids::Ids;
 use super::members::{Member, oddities};
 use super::reach::{self, Joined};
 use super::roster::Entry;
+use super::rules::unknown_tag;
 use super::seeds::Seeds;
 use super::signing::Signing;
 use super::tables::{Inventory, RawPolicy};
@@ -68,7 +69,9 @@ impl Source<'_> {
         let has_directory = signing.as_ref().is_some_and(|it| it.format == Format::Directory);
         let mut members = self.members(&inventory, has_directory, ids)?;
         self.connect(&inventory, has_directory, &mut members)?;
-        self.check_tags(&inventory, has_directory)?;
+        if signing.is_some() && !has_directory {
+            self.check_has_no_rules(&inventory, &class, &tenant)?;
+        }
         let discover = self.discover_table(&inventory, &members, has_directory, warnings)?;
         let files = if signing.is_some() { files() } else { BTreeMap::new() };
         let mut revoked_keys = BTreeSet::new();
@@ -157,6 +160,14 @@ impl Source<'_> {
                 .map_err(|problem| self.error(None, format!("it {problem}")))?;
             policy = Some((body, signing));
         }
+        let in_files = admitted.iter().filter(|_| !has_directory).flat_map(|(config, _)| &config.tags);
+        let tags = members.iter().filter(|it| !it.node.revoked).flat_map(|it| &it.tags).chain(in_files);
+        warnings.extend(unknown_tag(&tenants, tags));
+        warnings.extend(nodes.iter().filter(|it| !it.0.node.revoked).find_map(|(member, config)| {
+            let tags = if has_directory { Vec::from_iter(member.tags.clone()) } else { config.tags.clone() };
+            let warning = tenants::outside(&tenants, &config.record().prefixes, &tags)?;
+            Some(format!("{}: {warning}", Plain(&config.name)))
+        }));
         warnings.extend(tenants::one_sided(&tenants));
         warnings.extend(admitted.iter().find_map(|(config, _)| {
             let warning = tenants::sharing_a_node(&tenants, &config.networks())?;

@@ -8,6 +8,7 @@ use toml::{Spanned, Value};
 use super::ids::Ids;
 use super::tables::{Inventory, Node, Tunnel};
 use crate::parse_peers::RawEncrypted;
+use crate::rules::tunnel_metered;
 use crate::source::{Error, Source, Text};
 use crate::values::{node_name, within};
 
@@ -18,6 +19,7 @@ const MAX_MESH: usize = 256;
 #[derive(Clone, Copy, Default)]
 pub struct End<'a> {
     pub bandwidth: Option<&'a Value>,
+    pub metered: Option<bool>,
     pub interface: Option<&'a str>,
     /// Neap makes the tunnel itself. Any other is an interface.
     pub is_encrypted: bool,
@@ -32,6 +34,8 @@ pub struct Member<'a> {
     pub name: &'a str,
     pub id: u16,
     pub site: Option<usize>,
+    /// Its site's, and its own.
+    pub tags: BTreeSet<String>,
     /// By the neighbour's position, and the tunnel's name.
     pub peers: BTreeMap<(usize, Option<&'a str>), End<'a>>,
 }
@@ -122,9 +126,14 @@ impl Source<'_> {
         let ids = ids
             .assign(&wishes)
             .or_else(|(at, why)| self.check("node", &inventory.node[at].name, |_| Err(why)))?;
+        let site_tags = inventory.site.iter().map(|site| self.tags("site.tags", &site.tags));
+        let site_tags = site_tags.collect::<Result<Vec<_>, _>>()?;
         let member = |((node, (name, _)), id): ((&'a Node, _), _)| {
             let site = node.site.as_ref().map(|site| self.check("node.site", site, |site| sites.find(site)));
-            Ok(Member { node, name, id, site: site.transpose()?, peers: BTreeMap::new() })
+            let (site, mut tags) =
+                (site.transpose()?, BTreeSet::from_iter(self.tags("node.tags", &node.tags)?));
+            tags.extend(site.into_iter().flat_map(|site: usize| site_tags[site].iter().cloned()));
+            Ok(Member { node, name, id, site, tags, peers: BTreeMap::new() })
         };
         let mut members =
             inventory.node.iter().zip(wishes).zip(ids).map(member).collect::<Result<Vec<_>, _>>()?;
@@ -147,6 +156,8 @@ impl Source<'_> {
             if let Some(bandwidth) = &tunnel.bandwidth {
                 self.check("tunnel.bandwidth", bandwidth, crate::values::bandwidth)?;
             }
+            let metered = tunnel.metered.as_ref().map(|it| self.check("tunnel.metered", it, tunnel_metered));
+            let metered = metered.transpose()?;
             let Tunnel { a_endpoint, b_endpoint, a_bind, b_bind, .. } = tunnel;
             let (ends, door) = (
                 [&members[a], &members[b]],
@@ -168,6 +179,7 @@ impl Source<'_> {
             {
                 let end = End {
                     bandwidth: tunnel.bandwidth.as_ref().map(Spanned::get_ref),
+                    metered,
                     interface: tunnel.interface.as_deref(),
                     is_encrypted,
                     endpoints: endpoints.map(Option::as_ref),

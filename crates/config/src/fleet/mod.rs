@@ -13,6 +13,7 @@ mod ranges;
 mod reach;
 mod revoked_keys;
 mod roster;
+mod rules;
 mod seeds;
 mod signing;
 mod tables;

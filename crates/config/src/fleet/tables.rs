@@ -40,8 +40,7 @@ pub struct Site {
     pub name: Text,
     #[serde(default)]
     pub mesh: bool,
-    #[serde(default)]
-    pub tags: Vec<Text>,
+    pub tags: Option<Spanned<Value>>,
     pub transit: Option<bool>,
     pub drained: Option<bool>,
     pub discover: Option<bool>,
@@ -55,8 +54,7 @@ pub struct Site {
 pub struct Node {
     pub name: Text,
     pub site: Option<Text>,
-    #[serde(default)]
-    pub tags: Vec<Text>,
+    pub tags: Option<Spanned<Value>>,
     pub id: Option<Spanned<i64>>,
     pub public_key: Option<Text>,
     pub next_public_key: Option<Text>,
@@ -91,6 +89,7 @@ pub struct Tunnel {
     pub a_bind: Option<Text>,
     pub b_bind: Option<Text>,
     pub bandwidth: Option<Spanned<Value>>,
+    pub metered: Option<Spanned<Value>>,
 }
 
 #[derive(Deserialize)]

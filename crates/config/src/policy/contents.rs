@@ -196,13 +196,18 @@ impl Policy {
         self.directory.iter().flat_map(move |it| it.legs(wanted, |node| &self.nodes[&node].name))
     }
 
+    /// The node's tags, if the policy has a directory. A node that this does not list has none.
+    pub fn tags_of(&self, node: NodeId) -> Option<&[String]> {
+        Some(self.directory.as_ref()?.places.get(&node).map_or(&[], |place| &place.tags))
+    }
+
     /// The peer that a found tunnel to the node would be. There is none for a node without a valid key.
     pub fn found_peer(&self, node: NodeId) -> Option<PeerConfig> {
         let place = self.directory.as_ref()?.places.get(&node)?;
         let mut keys = place.keys.iter().copied().filter(|key| !self.revoked_keys.contains(key));
         let (key, next_key, endpoint) = (keys.next()?, keys.next(), place.door.endpoint.clone());
         let kind = PeerKind::Encrypted { key, next_key, endpoint, bind: None };
-        Some(PeerConfig { name: self.nodes[&node].name.clone(), kind, bandwidth: None })
+        Some(PeerConfig { name: self.nodes[&node].name.clone(), kind, bandwidth: None, metered: None })
     }
 
     /// Whether any node is to announce a default route.

@@ -66,6 +66,7 @@ pub struct Tunnel {
 struct Details {
     name: Option<String>,
     bandwidth: Option<Rate>,
+    metered: Option<bool>,
     doors: [Door; 2],
     binds: [Option<Bind>; 2],
 }
@@ -104,6 +105,7 @@ struct RawTunnel {
     b: u16,
     name: Option<Text>,
     bandwidth: Option<Spanned<Value>>,
+    metered: Option<bool>,
     a_endpoint: Option<Text>,
     b_endpoint: Option<Text>,
     a_interface: Option<Text>,
@@ -134,7 +136,7 @@ impl Directory {
 
     fn peer(&self, tunnel: &Tunnel, near: usize, far_name: &str) -> Option<PeerConfig> {
         let plain = Details::default();
-        let Details { name, bandwidth, doors, binds } = tunnel.details.as_deref().unwrap_or(&plain);
+        let Details { name, bandwidth, metered, doors, binds } = tunnel.details.as_deref().unwrap_or(&plain);
         let [here, there] = [near, 1 - near].map(|end| &self.places[&tunnel.ends[end]]);
         let named = |stem: &str| name.as_ref().map_or(stem.into(), |name| format!("{stem}-{name}"));
         let door = &doors[1 - near];
@@ -150,7 +152,7 @@ impl Directory {
                     (interface.clone(), PeerKind::Interface(interface))
                 }
             };
-        Some(PeerConfig { name, kind, bandwidth: *bandwidth })
+        Some(PeerConfig { name, kind, bandwidth: *bandwidth, metered: *metered })
     }
 }
 
@@ -228,6 +230,7 @@ impl Source<'_> {
         Ok(Details {
             name: raw.name.as_ref().map(|it| self.check("name", it, |it| node_name(it))).transpose()?,
             bandwidth: raw.bandwidth.as_ref().map(|it| self.check("bandwidth", it, bandwidth)).transpose()?,
+            metered: raw.metered,
             doors: [
                 self.door(&raw.a_endpoint, &raw.a_interface)?,
                 self.door(&raw.b_endpoint, &raw.b_interface)?,

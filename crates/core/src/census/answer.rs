@@ -74,6 +74,7 @@ fn reading(now: Time, link: &Link, usage: Usage, shared: Option<Usage>) -> Tunne
         uplink: usage.uplink.map(|uplink| uplink.0),
         parallel: None,
         found: false,
+        metered: view.is_metered,
     }
 }
 

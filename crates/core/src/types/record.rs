@@ -10,6 +10,9 @@ pub const MAX_FOREIGN_PREFIXES: usize = 1 << 20;
 /// The longest node name, in bytes.
 pub const MAX_NAME: usize = 63;
 
+/// The most bytes of tags that a record has, with one more for each tag.
+pub const MAX_TAG_BYTES: usize = 512;
+
 /// A node's name and prefixes. They travel together, and take effect together.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Record {
@@ -19,7 +22,7 @@ pub struct Record {
     pub roles: Option<Roles>,
     /// The node's site, which is empty if it has none. It is optional on the wire too.
     pub site: Option<String>,
-    /// The items that a later version has added, as they were on the wire. Relays pass them on.
+    /// The items that the core only passes on, as they were on the wire: [the tags](Self::tags), and what a later version has added.
     pub unknown: Vec<u8>,
 }
 
@@ -70,6 +73,9 @@ pub struct Roles {
     pub tenants: Option<u64>,
     /// The node seals from end to end. The number changes when it has lost the keys of its sessions.
     pub sealing_run: Option<u32>,
+    /// The node keeps rules about paths, which version 0.4.1 does not. This is a digest of the rules that forbid its own
+    /// packets some paths, or zero if there are none.
+    pub rules: Option<u32>,
 }
 
 /// A Bloom filter of prefixes: it has all that were put in, and seldom another. Single addresses may be many, so they

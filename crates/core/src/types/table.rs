@@ -252,6 +252,10 @@ impl Table {
         self.port(link).filter(|_| !self.unheard.contains(&link))
     }
 
+    pub fn open_ports(&self) -> impl Iterator<Item = (LinkId, Port)> {
+        (0..).map(LinkId).take(self.ports.len()).filter_map(|link| Some((link, self.open_port(link)?)))
+    }
+
     /// The highest rate at which data may be let into the link, sized as in [`Count`](crate::Count). The rest
     /// waits in the node.
     pub fn pace(&self, link: LinkId) -> Option<Rate> {
@@ -429,5 +433,10 @@ impl Routes for Table {
     fn port(&self, link: u16, is_waypoint: bool) -> Option<(u16, EpochTag)> {
         let port = if is_waypoint { self.open_port(LinkId(link)) } else { self.port(LinkId(link)) }?;
         Some((port.neighbour.0, port.outbound))
+    }
+
+    #[inline]
+    fn is_metered(&self, link: u16) -> bool {
+        self.port(LinkId(link)).is_some_and(|port| port.is_metered)
     }
 }

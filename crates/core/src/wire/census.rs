@@ -137,6 +137,7 @@ pub struct TunnelReading {
     pub parallel: Option<Box<Parallel>>,
     /// Neap opened the tunnel by itself.
     pub found: bool,
+    pub metered: bool,
 }
 
 /// What tells a tunnel from others between the same two nodes.
@@ -228,7 +229,7 @@ impl TunnelFacts {
                 put_rate(out, it.load);
                 put_rate(out, it.capacity);
                 it.uplink.iter().for_each(|link| out.varint(link.0));
-                put_flags(out, [it.out.is_some(), it.parallel.is_some(), it.found, it.relapsing]);
+                put_flags(out, [it.out.is_some(), it.parallel.is_some(), it.found, it.relapsing, it.metered]);
                 it.out.iter().for_each(|metric| out.varint(metric.0));
                 if let Some(Parallel { peer, key }) = it.parallel.as_deref() {
                     put_name(out, peer);
@@ -269,13 +270,14 @@ impl TunnelFacts {
 impl TunnelReading {
     /// The fields that follow the second byte of flags.
     fn decode_rest(body: &mut Reader<'_>) -> Decoded<Self> {
-        let [skewed, among_several, found, relapsing] = flags(body)?;
+        let [skewed, among_several, found, relapsing, metered] = flags(body)?;
         let out = skewed.then(|| body.varint().map(Metric)).transpose()?;
         let parallel = || Ok(Parallel { peer: name(body)?, key: u16::from_be_bytes(body.array()?) }.into());
         Ok(Self {
             out,
             found,
             relapsing,
+            metered,
             parallel: among_several.then(parallel).transpose()?,
             ..Self::default()
         })

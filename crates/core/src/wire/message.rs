@@ -269,6 +269,8 @@ impl RecordPart {
     const LOST: u8 = 14;
     const DUPLICATE: u8 = 15;
     const SEALING: u8 = 16;
+    const RULES: u8 = 18;
+    const TAGS: u8 = 19;
 
     /// Adds the record's next part.
     pub(crate) fn append(&mut self, part: Self) {
@@ -302,6 +304,7 @@ impl RecordPart {
             stopping,
             tenants,
             sealing_run,
+            rules,
         }) = self.roles
         {
             out.item(Self::ROLES, |out| {
@@ -316,6 +319,7 @@ impl RecordPart {
             }
             tenants.into_iter().for_each(|digest| out.item(Self::TENANTS, |out| out.u64(digest)));
             sealing_run.into_iter().for_each(|run| out.item(Self::SEALING, |out| out.u32(run)));
+            rules.into_iter().for_each(|digest| out.item(Self::RULES, |out| out.varint(digest)));
             if wayless > 0 || translated > 0 {
                 out.item(Self::WAYLESS, |out| {
                     [wayless, translated].into_iter().for_each(|it| out.varint(it))
@@ -367,6 +371,8 @@ impl RecordPart {
                 roles.tenants = Some(item.u64()?);
             } else if let (Self::SEALING, Some(roles)) = (kind, &mut roles) {
                 roles.sealing_run = Some(item.u32()?);
+            } else if let (Self::RULES, Some(roles)) = (kind, &mut roles) {
+                roles.rules = Some(item.varint()?);
             } else if let (Self::DRAINED_TUNNELS, Some(roles)) = (kind, &mut roles) {
                 roles.drained_tunnels = item.u8()?;
             } else if let (Self::LOST, Some(roles)) = (kind, &mut roles) {
@@ -383,6 +389,24 @@ impl RecordPart {
             }
         }
         Ok(Self { node, edition, name, offset, total, prefixes, roles, site, unknown })
+    }
+}
+
+impl Record {
+    /// Those that the node's own file gives it.
+    pub fn tags(&self) -> Vec<String> {
+        let mut items = Reader(&self.unknown);
+        let item = std::iter::from_fn(|| items.item().ok()).find(|it| it.0 == RecordPart::TAGS);
+        let text = item.and_then(|(_, body)| str::from_utf8(body.0).ok());
+        text.into_iter().flat_map(str::lines).map(str::to_owned).collect()
+    }
+
+    /// For this node's own record, which has no other such item. No tag has a line break.
+    pub fn set_tags(&mut self, tags: &[String]) {
+        self.unknown.clear();
+        if !tags.is_empty() {
+            self.unknown.item(RecordPart::TAGS, |out| out.extend_from_slice(tags.join("\n").as_bytes()));
+        }
     }
 }
 

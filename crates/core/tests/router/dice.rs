@@ -368,6 +368,7 @@ impl Dice {
 
     fn tunnel_facts(&mut self) -> TunnelFacts {
         let reading = self.maybe(|it| TunnelReading {
+            metered: false,
             condition: [Condition::Sound, Condition::Lossy, Condition::Suspended][it.below(3) as usize],
             drained: it.flag(),
             shunned: it.flag(),

@@ -560,6 +560,7 @@ fn the_longest_messages_fit_a_segment() {
             stopping: true,
             tenants: Some(u64::MAX),
             sealing_run: Some(u32::MAX),
+            rules: Some(u32::MAX),
         }),
         site: Some("s".repeat(MAX_NAME)),
         unknown: vec![],

@@ -151,7 +151,14 @@ pub fn datagram(from: u8, to: u8, payload: &[u8]) -> Vec<u8> {
     }
     let (mut packet, mut encoded) = (packet(from, to, payload), Encoded(Vec::new()));
     let (table, prefixes) = &TABLES[usize::from(from) - 1];
-    let view = View { table, prefixes, addresses: &[], tcp_mtu: 1320, keys: None };
+    let view = View {
+        table,
+        prefixes,
+        rules: neap_packet::Rulebook::EMPTY,
+        addresses: &[],
+        tcp_mtu: 1320,
+        keys: None,
+    };
     Switch::new(Arc::default()).ingress(Time(0), view, &mut packet, &mut encoded);
     encoded.0
 }

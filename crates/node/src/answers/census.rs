@@ -11,6 +11,7 @@ use super::view::View;
 use crate::context::Context;
 use crate::interface::ClientId;
 use crate::peers::Peers;
+use crate::rules::tags_of;
 
 #[derive(Default)]
 pub struct CensusClients {
@@ -33,7 +34,8 @@ impl CensusClients {
             }
             let meters = cx.plane.meters(now, peers.meters());
             let Some(answers) = cx.router.poll_census(now, &meters) else { return };
-            let findings = Arc::new(Findings::new(&cx.router, forgotten, true, answers));
+            let findings =
+                Arc::new(Findings::new(&cx.router, forgotten, true, answers, |node| tags_of(cx, node)));
             for client in self.served.drain(..) {
                 cx.out.answer(client, Answer::Map(findings.clone()));
             }
@@ -44,6 +46,12 @@ impl CensusClients {
 impl View<'_> {
     pub fn local_map(&self, now: Time) -> Answer {
         let own = (self.cx.config.id, self.cx.router.facts(now, &NoTraffic, false));
-        Answer::Map(Arc::new(Findings::new(&self.cx.router, self.prefixes.forgotten(), false, [own].into())))
+        Answer::Map(Arc::new(Findings::new(
+            &self.cx.router,
+            self.prefixes.forgotten(),
+            false,
+            [own].into(),
+            |node| tags_of(self.cx, node),
+        )))
     }
 }

@@ -27,7 +27,7 @@ pub struct Pattern {
 /// A flow that this node remembers, with the path that its next packet will take.
 pub struct Placed {
     pub headers: FlowHeaders,
-    class: ClassId,
+    pub class: ClassId,
     pub dest: NodeId,
     pub rate: Rate,
     pub path: PathId,
@@ -65,6 +65,12 @@ impl Pattern {
 
     pub fn source(&self) -> Option<IpAddr> {
         self.addresses[0]
+    }
+
+    /// The headers of a flow that it matches. It is of UDP, unless the pattern says otherwise.
+    pub fn example(&self, addresses: [IpAddr; 2]) -> FlowHeaders {
+        let (protocol, ports) = (self.protocol.unwrap_or(UDP), self.ports.map(Option::unwrap_or_default));
+        FlowHeaders { tuple: FiveTuple { protocol, addresses, ports }, wrapper: None }
     }
 
     /// Whether it says more than where traffic goes.
@@ -183,7 +189,7 @@ impl View<'_> {
         let table = self.cx.router.table();
         let wanted = |to, headers: &_| dest.is_none_or(|dest| dest == to) && pattern.matches(headers);
         let place = |(flow, headers, class): (neap_core::Flow, _, _)| {
-            let detour = table.detours(flow.dest).map(|it| it.path_of(flow.id, flow.path));
+            let detour = self.detours_of(flow.dest, flow.rule).map(|it| it.path_of(flow.id, flow.path));
             let (path, links) = detour.unwrap_or((PathId::VECTOR, &[]));
             let link = links.first().copied().or(table.next_hop(flow.dest));
             Placed { headers, class, dest: flow.dest, rate: flow.rate, path, link }

@@ -12,6 +12,7 @@ mod measuring;
 mod paths;
 mod refusals;
 mod repair;
+mod rules;
 mod status;
 mod tenants;
 mod underlay;

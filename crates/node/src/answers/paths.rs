@@ -16,7 +16,7 @@ impl View<'_> {
         let mut totals = HashMap::<_, (usize, Rate)>::new();
         for flow in self.cx.plane.traffic.flows(now) {
             // A flow may have been moved since its last packet.
-            let detours = self.cx.router.table().detours(flow.dest);
+            let detours = self.detours_of(flow.dest, flow.rule);
             let path = detours.map_or(PathId::VECTOR, |it| it.path_of(flow.id, flow.path).0);
             let total = totals.entry((flow.dest, path)).or_default();
             *total = (total.0 + 1, total.1 + flow.rate);

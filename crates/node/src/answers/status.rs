@@ -124,6 +124,9 @@ impl View<'_> {
             detours: detours.map(|it| it.paths.len()).sum(),
             classes: self.cx.plane.traffic.classes.totals().into_iter().map(class).collect(),
             tenants: self.tenants(),
+            tags: self.cx.config.tags_in_force().into(),
+            rules: self.rule_counts(),
+            dropped_by_rules: self.dropped_by_rules(now, None),
             counters: Counters {
                 data,
                 flows: self.flow_counters(),
@@ -237,6 +240,7 @@ impl View<'_> {
             drained: view.drained,
             drained_here: peer.drained,
             found: self.peers.found_end(link).is_some(),
+            metered: self.cx.router.link_view(now, link).is_metered,
             closing: self.peers.found_end(link).is_some_and(|far| self.finding.is_closing(now, far)),
             size_limit: peer.size_limit(),
             encryption: self.peers.encryption(now, link),

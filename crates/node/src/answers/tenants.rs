@@ -48,9 +48,8 @@ impl View<'_> {
         tenants
     }
 
-    /// Why the tenants refuse packets between the addresses. Without a `source` the question is about any sender
-    /// here or in the node's networks, and there is no refusal if one of them may pass.
-    pub fn tenants_refusal(&self, source: Option<IpAddr>, destination: IpAddr) -> Option<String> {
+    /// A sender here or in the node's networks, for a question that names none. If the tenants let any pass, it is one of those.
+    pub fn likely_source(&self, destination: IpAddr) -> Option<IpAddr> {
         let rules = self.cx.plane.traffic.tenants.rules();
         let announced =
             self.prefixes.directory().prefixes(self.cx.config.id).iter().filter(|it| !is_default(**it));
@@ -60,8 +59,12 @@ impl View<'_> {
         let sources = self.cx.config.addresses.iter().chain(announced.clone()).chain(parts).map(IpNet::addr);
         let mut sources = sources.filter(|it| it.is_ipv4() == destination.is_ipv4());
         let first = sources.clone().next();
-        let source = source
-            .or_else(|| sources.find(|&it| rules.between([it, destination], None).is_ok()).or(first))?;
+        sources.find(|&it| rules.between([it, destination], None).is_ok()).or(first)
+    }
+
+    /// Why the tenants refuse packets between the addresses, if they do.
+    pub fn tenants_refusal(&self, source: IpAddr, destination: IpAddr) -> Option<String> {
+        let rules = self.cx.plane.traffic.tenants.rules();
         let Err(Denial::NotListed { tenant }) = rules.between([source, destination], None) else {
             return None;
         };

@@ -7,6 +7,7 @@ use crate::peers::Peers;
 use crate::policy::Policies;
 use crate::prefixes::Prefixes;
 use crate::records::{Records, Sla};
+use crate::rules::Rules;
 use crate::sealing::Sealing;
 
 pub struct View<'a> {
@@ -16,6 +17,7 @@ pub struct View<'a> {
     pub policies: &'a Policies,
     pub sealing: &'a Sealing,
     pub finding: &'a Finding,
+    pub rules: &'a Rules,
     pub host: &'a HostView,
     pub records: &'a Records,
     pub sla: &'a Sla,

@@ -8,14 +8,16 @@ use neap_api::control::flows::Sender;
 use neap_api::control::{Alternative, Announcer, Answer, Change, Explanation, Hop, TracedPath};
 use neap_api::text::Plain;
 use neap_api::units::{MBIT, millis};
-use neap_core::{CandidateView, LinkId, NodeId, PathId, Priority, Span, Time, wire};
-use neap_packet::is_default;
+use neap_core::{CandidateView, LinkId, NodeId, PathId, Priority, RuleId, Span, Steering, Time, wire};
+use neap_packet::{Allowed, Wish, is_default};
 
 use super::flows::Pattern;
+use super::rules::Ruled;
 use super::view::View;
 use crate::context::Context;
 use crate::interface::ClientId;
 use crate::records::RouteChange;
+use crate::rules::Rules;
 
 /// After this the answer goes without the hops that are still unknown.
 const TRACE_WITHIN: Span = Span::secs(2);
@@ -33,6 +35,17 @@ pub struct Question {
     address: Option<IpAddr>,
     prefix: Option<IpNet>,
     flows: Option<Pattern>,
+    /// If an address was asked about, the sender that is meant, and the rule of its traffic.
+    sender: Option<(IpAddr, Ruled)>,
+}
+
+impl Question {
+    /// What a packet of this traffic would wish for next.
+    fn wishes(&self, rules: &Rules) -> impl Iterator<Item = Wish> + use<> {
+        let terms = self.sender.map(|it| it.1.terms);
+        let rule = terms.and_then(|it| rules.id(it)).filter(|&it| it >= RuleId::FIRST_FREE);
+        terms.map(Wish::Rule).into_iter().chain(rule.map(|it| Wish::Path(it, self.dest)))
+    }
 }
 
 pub struct PendingWhy {
@@ -44,10 +57,13 @@ pub struct PendingWhy {
 
 impl PendingWhy {
     /// Says whether every path's trace has come back.
-    fn trace(&mut self, cx: &mut Context, now: Time) -> bool {
+    fn trace(&mut self, cx: &mut Context, now: Time, rules: &mut Rules) -> bool {
         let dest = self.question.dest;
+        let rule = self.question.sender.map(|(_, it)| rules.id(it.terms));
+        self.question.wishes(rules).for_each(|wish| rules.grant(cx, now, wish));
+        let is_ready = |rule| !matches!(cx.router.table().steering(dest, rule), Steering::Pending);
+        let mut is_complete = rule.is_none_or(|it| it.is_some_and(is_ready));
         let vector = cx.router.table().next_hop(dest).map(|_| PathId::VECTOR);
-        let mut is_complete = true;
         for path in vector.into_iter().chain(cx.detour_views(now, dest).iter().map(|it| it.id)) {
             if !self.seen.contains_key(&path) {
                 let hops = cx.router.trace(now, dest, path);
@@ -69,8 +85,8 @@ impl Whys {
     }
 
     /// Gives the questions that are to be answered now.
-    pub fn poll(&mut self, cx: &mut Context, now: Time) -> Vec<PendingWhy> {
-        self.0.extract_if(.., |pending| pending.trace(cx, now) || now >= pending.until).collect()
+    pub fn poll(&mut self, cx: &mut Context, now: Time, rules: &mut Rules) -> Vec<PendingWhy> {
+        self.0.extract_if(.., |pending| pending.trace(cx, now, rules) || now >= pending.until).collect()
     }
 }
 
@@ -92,11 +108,31 @@ impl View<'_> {
         let address = prefix.and(neap_config::prefix(&destination).ok()).map(|it| it.addr());
         let flows = Some(pattern).filter(Pattern::picks_flows);
         let serves = |node| prefix.is_some_and(|it| self.prefixes.directory().prefixes(node).contains(&it));
-        let running = flows.into_iter().flat_map(|pattern| self.placed_flows(now, Some(dest), pattern));
+        let running = Vec::from_iter(flows.into_iter().flat_map(|it| self.placed_flows(now, Some(dest), it)));
         let heaviest = running
+            .iter()
             .filter(|flow| serves(flow.dest) && self.cx.router.metric(flow.dest).is_finite())
             .max_by(|a, b| a.rate.total_cmp(&b.rate));
-        Ok(Question { dest: heaviest.map_or(dest, |flow| flow.dest), address, prefix, flows })
+        // The flow's own source may be one inside VXLAN, which tenants do not go by.
+        let sender = match heaviest.or(running.first()) {
+            Some(flow) => {
+                Some((flow.headers.outer_addresses()[0], self.ruled(&flow.headers, Some(flow.class))))
+            }
+            None => address.and_then(|to| {
+                let from = pattern.source().or_else(|| self.likely_source(to))?;
+                Some((from, self.ruled(&pattern.example([from, to]), None)))
+            }),
+        };
+        let rule = sender.and_then(|(_, it)| self.rules.id(it.terms));
+        let rule = rule.filter(|&rule| Allowed { table: self.cx.router.table(), rule }.bars(dest));
+        let substitute = rule.zip(prefix).and_then(|(rule, prefix)| self.rules.substitute(rule, prefix));
+        Ok(Question {
+            dest: heaviest.map(|flow| flow.dest).or(substitute).unwrap_or(dest),
+            address,
+            prefix,
+            flows,
+            sender,
+        })
     }
 
     /// Every node that has a name, this one first.
@@ -206,23 +242,21 @@ impl View<'_> {
     }
 
     fn explain(&self, now: Time, question: Question, seen: &Seen) -> Answer {
-        let Question { dest, address, prefix, .. } = question;
+        let Question { dest, address, prefix, sender, .. } = question;
         let picked = question.flows.map(|pattern| self.placed_flows(now, Some(dest), pattern));
-        // The flow's own source may be one inside VXLAN, which tenants do not go by.
-        let source = picked.iter().flatten().next().map(|it| it.headers.outer_addresses()[0]);
-        let source = source.or(question.flows.and_then(|it| it.source()));
+        let ruled = sender.map(|it| it.1).filter(|it| self.rules.id(it.terms) != Some(RuleId::OVERFLOW));
+        let allowed = ruled
+            .map_or(Some(RuleId::OVERFLOW), |it| self.rules.id(it.terms))
+            .and_then(|it| self.detours_of(dest, it));
+        let is_bound = ruled.is_some_and(|it| it.terms.are_binding());
         let taken: Option<Vec<_>> = picked
             .as_ref()
             .map(|flows| flows.iter().filter(|it| it.dest == dest).map(|it| it.path).collect());
         let is_asked_for = |id: PathId| match taken.as_deref() {
-            None => true,
+            None => !is_bound || allowed.is_some_and(|it| it.paths.iter().any(|path| path.0 == id)),
             Some([]) => {
-                id == self
-                    .cx
-                    .router
-                    .table()
-                    .detours(dest)
-                    .map_or(PathId::VECTOR, |it| it.newborn(Priority::Normal))
+                let priority = sender.map_or(Priority::Normal, |it| it.1.class.priority());
+                allowed.map_or(id == PathId::VECTOR && !is_bound, |it| id == it.path(it.newborn(priority)).0)
             }
             Some(paths) => paths.contains(&id),
         };
@@ -258,7 +292,9 @@ impl View<'_> {
             wayless: prefix
                 .zip(self.cx.router.record(dest))
                 .is_some_and(|(it, record)| record.wayless().contains(&it)),
-            forbidden: address.and_then(|it| self.tenants_refusal(source, it)),
+            forbidden: sender.zip(address).and_then(|((from, _), to)| self.tenants_refusal(from, to)),
+            rule: ruled.map(|it| self.ruling(dest, it)),
+            dropped_by_rules: self.dropped_by_rules(now, Some(dest)),
             sealing: self.sealing.session(self.cx, now, dest),
             other_announcers: rivals.map(announcer).collect(),
             metric_ms: millis(self.cx.router.metric(dest)),
@@ -321,6 +357,7 @@ impl View<'_> {
             bulk_mbit: hop.bulk / MBIT,
             capacity_mbit: hop.measured.then_some(hop.capacity / MBIT),
             overloaded: hop.full,
+            metered: hop.cost.metered_tunnels() > 0,
             last_resort: hop.cost.without_last_resorts().1,
         }
     }
@@ -335,6 +372,7 @@ impl View<'_> {
             metric_ms: millis(candidate.metric),
             relay_delay_ms: if neighbour == dest { 0.0 } else { view.neighbour_delay.as_secs() * 1e3 },
             relapsing_for_s: view.relapsing_for.as_secs(),
+            metered: candidate.metric.metered_tunnels() > 0,
             last_resort: candidate.metric.without_last_resorts().1,
             standing: candidate.standing,
         })

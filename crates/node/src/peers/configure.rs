@@ -90,6 +90,7 @@ impl Peers {
                         }
                     }
                     peer.name.clone_from(&kept.name);
+                    cx.router.set_link_metered(now, link, kept.metered == Some(true));
                     if std::mem::replace(&mut peer.bandwidth, kept.bandwidth) != kept.bandwidth {
                         cx.router.set_capacity(now, link, kept.bandwidth);
                     }
@@ -132,8 +133,12 @@ impl Peers {
             });
         }
         // The router gives out the lowest number that is free, so each gap has a peer until the end.
-        let filler =
-            PeerConfig { name: String::new(), kind: PeerKind::Interface(String::new()), bandwidth: None };
+        let filler = PeerConfig {
+            name: String::new(),
+            kind: PeerKind::Interface(String::new()),
+            bandwidth: None,
+            metered: None,
+        };
         let mut gaps = Vec::new();
         while !numbered.is_empty() || !others.is_empty() {
             let link = LinkId(self.peers.len() as u16);
@@ -151,6 +156,7 @@ impl Peers {
         if config.bandwidth.is_some() {
             router.set_capacity(now, link, config.bandwidth);
         }
+        router.set_link_metered(now, link, config.metered == Some(true));
         let drained = self.saved.drained_peers.contains(&config.name);
         router.set_link_drained(now, link, drained);
         let way = match &config.kind {

@@ -162,8 +162,17 @@ impl Peers {
     }
 
     /// Settles how a link that has just come up cuts large datagrams, before it carries any data.
-    pub fn link_up(&mut self, cx: &Context, now: Time, link: LinkId) {
+    pub fn link_up(&mut self, cx: &mut Context, now: Time, link: LinkId) {
         let peer = &mut self.peers[link.index()];
+        if cx
+            .router
+            .table()
+            .port(link)
+            .is_some_and(|port| port.is_metered && neap_packet::legacy::is_needed(&port))
+        {
+            let cause = "its neighbour's version cannot hear that it is metered, and sends by it freely";
+            cx.log.refusal(now, format_args!("{}: {cause}", Plain(&peer.name)));
+        }
         self.changed |= peer.ask_for_room(now, &cx.plane, Span::ZERO);
     }
 

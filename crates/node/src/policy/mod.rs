@@ -157,6 +157,7 @@ impl Policies {
             vnis: Vec::new(),
             weight: 1,
             may_reach: Vec::new(),
+            within: Vec::new(),
         }]);
     }
 

@@ -83,6 +83,7 @@ fn harmful_drops(totals: &DataCounters) -> [u64; 2] {
         copy_drops: _,
         // Stray packets and traceroutes end so all the time. If real traffic does, its ingress notes the loss.
         no_route_drops: _,
+        rule_drops: _,
         ttl_drops: _,
         unopened_drops: _,
         link_local_drops: _,

@@ -143,7 +143,7 @@ mod tests {
             let (key, endpoint) =
                 (PrivateKey::new([key; 32]).public, Endpoint { host: host.into(), port: 6328 });
             let kind = PeerKind::Encrypted { key, next_key: None, endpoint: Some(endpoint), bind: None };
-            PeerConfig { name: host.into(), kind, bandwidth: None }
+            PeerConfig { name: host.into(), kind, bandwidth: None, metered: None }
         };
         all.iter().map(peer).collect()
     }

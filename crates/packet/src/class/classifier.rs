@@ -2,8 +2,12 @@
 
 use std::sync::Arc;
 
+use neap_core::Metered;
+
 use super::registry::{ClassId, Classes, Compiled};
 use crate::dissect::Dissection;
+use crate::icmp;
+use crate::ip::IpPacket;
 use crate::tally::Tally;
 use crate::tenant::Tenancy;
 
@@ -44,10 +48,23 @@ impl Classifier {
         let key = packet.hash() ^ u64::from(dscp) ^ tenant;
         let slot = &mut self.remembered[key as usize % REMEMBERED];
         if slot.0 != key {
-            let rule = self.compiled.index.find(&packet.headers(), dscp, tenant);
-            *slot = (key, rule.map_or(ClassId::of_dscp(dscp), |rule| self.compiled.classes[rule]));
+            *slot = (key, self.compiled.find(&packet.headers(), dscp, tenant));
         }
         slot.1
+    }
+
+    /// When a packet that has just been classified may use a metered tunnel. An ICMP error has a part of the packet that it
+    /// quotes, so it may never if that may not.
+    #[inline(always)]
+    pub fn metered(&mut self, packet: &IpPacket<'_>, class: ClassId, tenancy: Tenancy) -> Metered {
+        if !self.compiled.metered.is_empty()
+            && let Some(quote) = icmp::quote(packet).map(Dissection::of_view)
+            && let quoted = self.look_up(&quote, quote.dscp(), tenancy.key)
+            && self.compiled.metered(quoted) == Metered::Never
+        {
+            return Metered::Never;
+        }
+        self.compiled.metered(class)
     }
 
     #[inline]

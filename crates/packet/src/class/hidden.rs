@@ -104,6 +104,7 @@ mod tests {
             matches: vec![entry(it)],
             priority: Priority::Low,
             protect: false,
+            metered: None,
         };
         let classes = Vec::from_iter((0..9_999).chain([7]).map(class));
         let rules = Vec::from_iter(classes.iter().map(|it| it.matches[0].rule()).enumerate());

@@ -7,13 +7,15 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Count, Priority};
+use neap_core::{Count, Metered, Priority};
 use parking_lot::Mutex;
 
 use super::index::Index;
-use super::rule::Class;
+use super::rule::{Class, default_metered};
+use crate::dissect::FlowHeaders;
 use crate::fragments::Fragments;
 use crate::tally::Tally;
+use crate::tenant::Tenancy;
 
 /// The classes that need no configuration, each with its DSCPs (RFC 4594, 5865 and 8622).
 const BUILT_IN: [(&str, Priority, &[u8]); 5] = [
@@ -93,6 +95,19 @@ pub(super) struct Compiled {
     pub index: Index,
     /// The class of each rule in the index.
     pub classes: Vec<ClassId>,
+    /// Each class's word on metered tunnels, by [`ClassId::place`]. It is empty if none has one.
+    pub metered: Vec<Option<Metered>>,
+}
+
+impl Compiled {
+    pub fn find(&self, flow: &FlowHeaders, dscp: u8, tenant: u64) -> ClassId {
+        self.index.find(flow, dscp, tenant).map_or(ClassId::of_dscp(dscp), |rule| self.classes[rule])
+    }
+
+    #[inline]
+    pub fn metered(&self, class: ClassId) -> Metered {
+        self.metered.get(class.place()).copied().flatten().unwrap_or(default_metered(class.priority()))
+    }
 }
 
 #[derive(Default)]
@@ -141,20 +156,34 @@ impl Classes {
             .iter()
             .map(|it| ((it.name.clone(), it.id.priority(), it.id.is_protected()), it.id))
             .collect();
-        let mut classes = Vec::new();
-        for Class { name, matches, priority, protect } in configured {
+        let (mut classes, mut words) = (Vec::new(), Vec::new());
+        for Class { name, matches, priority, protect, metered } in configured {
             let id = ids.entry((name.clone(), *priority, *protect)).or_insert_with(|| {
                 let id = ClassId::new(state.known.len(), *priority).protected_if(*protect);
                 state.known.push(ClassTotal { id, name: name.clone(), sent: Count::default() });
                 id
             });
             classes.extend(matches.iter().map(|_| *id));
+            if metered.is_some() {
+                words.resize(state.known.len(), None);
+                words[id.place()] = *metered;
+            }
         }
         state.has_high = configured.iter().any(|class| class.priority == Priority::High);
         state.protects = configured.iter().any(|class| class.protect);
         let edition = state.compiled.edition + 1;
-        (state.configured, state.compiled) = (copy, Compiled { edition, index, classes }.into());
+        (state.configured, state.compiled) =
+            (copy, Compiled { edition, index, classes, metered: words }.into());
         self.edition.store(edition, Relaxed);
+    }
+
+    /// The class of a flow that has no packet at hand.
+    pub fn of_flow(&self, flow: &FlowHeaders, dscp: u8, tenancy: Tenancy) -> ClassId {
+        self.state.lock().compiled.find(flow, dscp, tenancy.key)
+    }
+
+    pub fn metered(&self, class: ClassId) -> Metered {
+        self.state.lock().compiled.metered(class)
     }
 
     /// Whether any class in force is protected.

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
-use neap_core::Priority;
+use neap_core::{Metered, Priority};
 
 use crate::dissect::WRAPPER_PORTS;
 use crate::ip::{UDP, has_ports};
@@ -19,6 +19,19 @@ pub struct Class {
     pub priority: Priority,
     /// Its losses are repaired, at a cost in bytes.
     pub protect: bool,
+    /// When it may use a metered tunnel, if that is not left to its priority.
+    pub metered: Option<Metered>,
+}
+
+impl Class {
+    pub fn metered_or_default(&self) -> Metered {
+        self.metered.unwrap_or(default_metered(self.priority))
+    }
+}
+
+#[inline]
+pub(super) fn default_metered(priority: Priority) -> Metered {
+    if priority == Priority::Low { Metered::Failure } else { Metered::Overflow }
 }
 
 /// The conditions that a flow must all meet. `None` is no condition.

@@ -148,6 +148,10 @@ impl Entry {
         self.suspensions = recount(self.suspensions, Role::is_withheld);
     }
 
+    pub fn copy_claims(&mut self, of: &Self) {
+        (self.claims, self.owners, self.suspensions) = (of.claims.clone(), of.owners, of.suspensions);
+    }
+
     pub fn role(&self, node: NodeId) -> Option<Role> {
         self.place(node).ok().map(|place| self.claims[place].1)
     }

@@ -3,9 +3,10 @@
 use std::net::IpAddr;
 
 use neap_core::{NodeId, Span, Time};
+use neap_header::Rule;
 
-use super::Switch;
-use super::messages::tell;
+use super::{Switch, messages};
+use crate::header::Trail;
 use crate::outgoing::Output;
 use crate::protection::Carried;
 use crate::traffic::{Answer, Question};
@@ -53,11 +54,11 @@ impl Switch {
     /// Sends the questions that [are due](crate::Connections::due). Gives the host's packets that have waited for an
     /// answer, which must now be taken from the host again.
     pub fn inquire(&mut self, now: Time, view: View<'_>, output: &mut impl Output) -> Vec<Vec<u8>> {
-        let (questions, released) = self.recorder.connections().advance(now, view.prefixes);
-        for ((node, address), questions) in questions {
+        let (questions, released) = self.recorder.connections().advance(now, view);
+        for ((node, address, rule), questions) in questions {
             for part in questions.chunks(PER_CARRIER) {
                 let bytes = Vec::from_iter(part.iter().flat_map(|it| it.encode()));
-                tell(view, node, Carried::Questions(address), &bytes, output);
+                self.send_by_rule(now, view, (node, rule), &Carried::Questions(address).wrap(&bytes), output);
             }
         }
         released
@@ -68,6 +69,7 @@ impl Switch {
         now: Time,
         view: View<'_>,
         (asker, address): (NodeId, IpAddr),
+        came_by: (Trail<'_>, Rule),
         questions: &[u8],
         output: &mut impl Output,
     ) {
@@ -75,7 +77,12 @@ impl Switch {
         let questions = questions.as_chunks().0.iter().take(PER_CARRIER).map(|&it| Question::decode(it));
         let answer =
             |it: Question| connections.answer(now, (view.table.me(), anycast), asker, it).encode(it.key);
-        tell(view, asker, Carried::Answers, &Vec::from_iter(questions.flat_map(answer)), output);
+        messages::answer(
+            view,
+            came_by,
+            &Carried::Answers.wrap(&Vec::from_iter(questions.flat_map(answer))),
+            output,
+        );
     }
 
     pub(super) fn take_answers(&self, now: Time, from: NodeId, answers: &[u8]) {

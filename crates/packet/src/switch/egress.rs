@@ -1,10 +1,11 @@
 //! Hands the host the packets that have reached this node.
 
 use neap_core::{NodeId, Time};
+use neap_header::Rule;
 
 use super::Switch;
 use crate::fate::Fate;
-use crate::header::{DataPacket, Header};
+use crate::header::{DataPacket, Header, Trail};
 use crate::ip::IpPacket;
 use crate::mss;
 use crate::outgoing::Output;
@@ -26,12 +27,13 @@ impl Switch {
         if header.is_sealed {
             return Fate::Unopened;
         }
+        let trail = packet.trail(sender);
         let Ok(mut inner) = IpPacket::parse(packet.inner) else { return Fate::Malformed };
         if header.options.has_unknown_critical() {
             return Fate::Malformed;
         }
         if Carried::is_in(&header, &inner) {
-            self.open_carrier(now, view, ingress, &inner, output);
+            self.open_carrier(now, view, ingress, (trail, header.rule), &inner, output);
             return Fate::Ignored;
         }
         let fate = match header.is_test() {
@@ -49,6 +51,7 @@ impl Switch {
         now: Time,
         view: View<'_>,
         from: NodeId,
+        came_by: (Trail<'_>, Rule),
         carrier: &IpPacket<'_>,
         output: &mut impl Output,
     ) {
@@ -57,7 +60,7 @@ impl Switch {
             Some((Carried::Report(report), _)) => outbound.take_report(from, report),
             Some((Carried::Refusal { egress, session }, _)) => outbound.end(egress, session),
             Some((Carried::Questions(address), rest)) => {
-                self.answer(now, view, (from, address), rest, output)
+                self.answer(now, view, (from, address), came_by, rest, output)
             }
             Some((Carried::Answers, rest)) => self.take_answers(now, from, rest),
             Some((Carried::Expired(v4, v6), rest)) => {

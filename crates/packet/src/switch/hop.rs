@@ -1,6 +1,8 @@
 //! Chooses the link that a packet leaves by, and the slots that it leaves with.
 
 use neap_core::{EpochTag, LinkId, NodeId, Table, Verdict};
+use neap_header::Rule;
+use neap_header::step::Routes;
 use neap_sealing::SealingKey;
 
 use crate::fate::Fate;
@@ -41,11 +43,17 @@ impl<'a> Hop<'a> {
         Self { link, tag: tag.into(), slots, on_detour }
     }
 
-    /// For a packet that starts here, and is to take these links if there are any.
+    /// For a packet that starts here, and is to take these links if there are any. A bound one takes no others.
     #[inline(always)]
-    pub fn first(table: &Table, dest: NodeId, links: &'a [LinkId]) -> Result<Self, Fate> {
+    pub fn first(table: &Table, dest: NodeId, links: &'a [LinkId], binding: Rule) -> Result<Self, Fate> {
         let links = if links.len() <= 1 + Slots::MOST { links } else { &[] };
         match table.forward(dest, links.first().copied(), std::iter::empty()) {
+            Verdict::Send { link, on_detour, .. }
+                if binding != Rule::AnyPath
+                    && (!on_detour || binding == Rule::BoundUnmetered && table.is_metered(link.0)) =>
+            {
+                Err(Fate::Disallowed)
+            }
             Verdict::Send { link, tag, on_detour } => {
                 Ok(Self::by(table, dest, Slots::Chosen(links), (link, tag, on_detour)))
             }

@@ -1,7 +1,6 @@
 //! Takes the host's packets into the overlay, and writes their headers.
 
-use neap_core::{LinkId, NodeId, PathLabel, Time};
-use neap_header::Rule;
+use neap_core::{LinkId, NodeId, PathLabel, RuleId, Time};
 
 use super::Switch;
 use super::hop::Hop;
@@ -12,6 +11,7 @@ use crate::header::{Header, Slots};
 use crate::ip::IpPacket;
 use crate::options::{Options, Stamp};
 use crate::outgoing::{Outgoing, Output};
+use crate::rules::Allowed;
 use crate::view::View;
 use crate::{icmp, mss};
 
@@ -25,7 +25,9 @@ impl Switch {
         output: &mut impl Output,
     ) -> Fate {
         let Ok(mut inner) = IpPacket::parse(packet) else { return Fate::Malformed };
-        let Some(tenancy) = self.recorder.check_entering(view, &mut inner) else {
+        let Some(tenancy) =
+            self.recorder.check_entering(view, &mut inner).filter(|_| !view.rules.awaits_policy)
+        else {
             if matches!(self.border.enter(view, &inner), Err(Fate::Ignored)) {
                 return Fate::Ignored;
             }
@@ -34,26 +36,38 @@ impl Switch {
             return Fate::Forbidden;
         };
         mss::clamp(&mut inner, view.tcp_mtu);
-        let dest = match self.destination(now, view, &inner) {
+        let dissection = Dissection::of(&inner);
+        let class = self.recorder.classify(&dissection, tenancy);
+        let rule = match self.rule_of(now, view, &inner, (tenancy, class)) {
+            Ok(rule) => rule,
+            Err(fate) => return fate,
+        };
+        let dest = match self.destination_by(now, view, &inner, rule) {
             Ok(dest) => dest,
             Err(Fate::NoRoute) if self.recorder.holds(&inner) => return Fate::Ignored,
             Err(fate) => return fate,
         };
-        let key = match view.key_for(dest) {
-            Ok(key) => key,
-            Err(fate) => return fate,
+        // A packet that lacks both a path and a key waits for them side by side.
+        let (paths, key) = match self.paths(now, view.table, dest, rule) {
+            Err(fate) if fate != Fate::Pending => return fate,
+            paths => match (paths, view.key_for(dest)) {
+                (Ok(paths), Ok(key)) => (paths, key),
+                (Err(fate), _) | (_, Err(fate)) => return fate,
+            },
         };
         if !tenancy.is_none() {
             self.recorder.allow_errors(&inner);
         }
-        let dissection = Dissection::of(&inner);
-        let detours = view.table.detours(dest);
-        let mut placed = self.recorder.place(now, dest, &dissection, tenancy, detours);
-        let mut protection = placed
-            .class
+        let mut placed = self.recorder.place(now, dest, &dissection, (class, rule), paths.detours);
+        let (mut path, mut room) = (placed.path, None);
+        let mut protection = class
             .is_protected()
-            .then(|| self.protect(now, view, &mut placed, (&inner, key.is_some())));
-        let hop = Hop::first(view.table, dest, placed.links);
+            .then(|| self.protect(now, view, paths, (&mut placed, &mut path), (&inner, key.is_some())));
+        let links = paths.slots(placed.links, || paths.way(path), &mut room);
+        let (hop, metered) = (
+            Hop::first(view.table, dest, links, paths.binding),
+            paths.metered_tunnels(view.table, dest, path),
+        );
         if !placed.links.is_empty() {
             self.recorder.count_detour(hop.is_ok_and(|hop| hop.on_detour));
         }
@@ -79,7 +93,7 @@ impl Switch {
             path,
             tos: inner.tos(),
             ttl: inner.ttl(),
-            rule: Rule::AnyPath,
+            rule: paths.binding,
             flow: self.recorder.label_flow(&dissection),
             tenant: tenancy.number,
             options,
@@ -88,15 +102,18 @@ impl Switch {
         let packet = hop.start(view.table, header, tenancy, (inner.bytes(), key));
         let size = self.send(now, hop.link, &packet, output);
         self.recorder.count_tenant(tenancy, size);
+        self.recorder.count_metered((tenancy, class), metered, size);
         self.recorder.count_flow(now, placed, &dissection, size);
         if placed.class.is_protected() {
-            self.follow_with_copy(now, view, &placed, (&packet, size), output);
+            self.follow_with_copy(now, view, (paths, &placed), (&packet, size), output);
         }
-        if let Some(test) = detours.and_then(|it| it.test.as_ref())
+        if let Some(test) = paths.detours.and_then(|it| it.test.as_ref())
             && (test.flow == Some(placed.flow)
                 || placed.is_first() && dissection.kinds(header.priority).any(|it| test.or_any.contains(&it)))
         {
-            self.test_path(now, view, &test.links, (&packet, &inner), output);
+            let mut room = None;
+            let links = paths.slots(&test.links, || Some(&test.way), &mut room);
+            self.test_path(now, view, links, (&packet, &inner), output);
         }
         Fate::Originated
     }
@@ -117,7 +134,7 @@ impl Switch {
             return;
         }
         let mut bytes = inner.bytes().to_vec();
-        if let Ok(hop @ Hop { on_detour: true, .. }) = Hop::first(view.table, header.dest, links)
+        if let Ok(hop @ Hop { on_detour: true, .. }) = Hop::first(view.table, header.dest, links, header.rule)
             && let Ok(mut blank) = IpPacket::parse(&mut bytes)
         {
             self.recorder.count_detour(true);
@@ -127,9 +144,23 @@ impl Switch {
     }
 
     /// The node that a packet from the host is for. With an anycast address, that is the node which has its connection.
-    #[inline]
     pub fn destination(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>) -> Result<NodeId, Fate> {
-        let server = self.border.enter(view, packet)?;
+        let rule = self.find_rule(now, view, packet)?;
+        self.destination_by(now, view, packet, rule)
+    }
+
+    #[inline]
+    fn destination_by(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        packet: &IpPacket<'_>,
+        rule: RuleId,
+    ) -> Result<NodeId, Fate> {
+        let (mut server, allowed) = (self.border.enter(view, packet)?, Allowed { table: view.table, rule });
+        if rule >= RuleId::FIRST_FREE {
+            server = self.allowed_server(now, view, (server, packet.destination()), allowed)?;
+        }
         self.recorder.note_anycast(now, server.is_from_anycast, packet);
         if server.is_from_anycast {
             self.recorder.note_end(view.table.me(), packet);
@@ -142,8 +173,8 @@ impl Switch {
                 if anycast.is_some_and(|it| it.is_undecided && !self.recorder.is_running(now, it, packet)) {
                     return Err(Fate::NoRoute);
                 }
-                let found =
-                    anycast.map_or(Some(node), |it| self.recorder.anycast_node(now, it, node, packet));
+                let found = anycast
+                    .map_or(Some(node), |it| self.recorder.anycast_node(now, (it, node), allowed, packet));
                 found.ok_or(Fate::NoRoute)?
             }
             server => server.node,
@@ -152,7 +183,7 @@ impl Switch {
 
     /// The priority that a packet of the host's will have.
     pub fn priority_of(&mut self, packet: &mut [u8]) -> Option<neap_core::Priority> {
-        self.recorder.priority_of(&IpPacket::parse(packet).ok()?)
+        Some(self.recorder.identify(&IpPacket::parse(packet).ok()?)?.1.priority())
     }
 
     /// Counts a packet of the host's as lost, because it is dropped here without having been sent.

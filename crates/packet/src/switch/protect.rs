@@ -1,11 +1,12 @@
 //! What the switch does for protected packets, at the ingress and at the egress.
 //! [`Sessions`](crate::Sessions) keeps their state.
 
-use neap_core::{LinkId, NodeId, Protection, Time};
+use neap_core::{Detours, LinkId, NodeId, PathId, Protection, Time};
 
 use super::Switch;
 use super::hop::Hop;
 use super::messages::tell;
+use super::rules::Paths;
 use crate::fate::Fate;
 use crate::header::{DataPacket, Header, Slots};
 use crate::ip::IpPacket;
@@ -17,26 +18,24 @@ use crate::tenant::Tenancy;
 use crate::traffic::Placement;
 use crate::view::View;
 
-fn protection(view: View<'_>, dest: NodeId) -> Option<&Protection> {
-    view.table.detours(dest)?.copies()
-}
-
 /// The ingress.
 impl Switch {
     /// Gives the options of a packet of a protected class. If its own path leads nowhere, it takes that of the copies.
-    /// If it gets no copy, it keeps off a lossy path as an unprotected packet would.
+    /// If it gets no copy, it keeps off a lossy path as an unprotected packet would. `path` follows such a change, while the
+    /// flow keeps its own.
     #[inline(never)]
     pub(super) fn protect<'a>(
         &self,
         now: Time,
-        view: View<'a>,
-        placed: &mut Placement<'a>,
+        view: View<'_>,
+        paths: Paths<'a>,
+        (placed, path): (&mut Placement<'a>, &mut PathId),
         (inner, is_sealed): (&IpPacket<'_>, bool),
     ) -> OptionsBuffer {
-        let (dest, protection) = (placed.dest, protection(view, placed.dest));
-        let has_way = Hop::first(view.table, dest, placed.links).is_ok();
-        if !has_way && let Some((_, links)) = protection.and_then(|it| it.apart()) {
-            placed.links = links;
+        let (dest, protection) = (placed.dest, paths.detours.and_then(Detours::copies));
+        let has_way = Hop::first(view.table, dest, placed.links, paths.binding).is_ok();
+        if !has_way && let Some((second, links)) = protection.and_then(|it| it.apart()) {
+            (*path, placed.links) = (*second, links);
         }
         let has_paths = protection.is_some() && has_way;
         // A seal shows damage by itself. Checksums also seem wrong if they cover more than we read, such as the last stop
@@ -44,10 +43,10 @@ impl Switch {
         let is_unchecked = has_paths && (is_sealed || inner.is_damaged());
         let (request, sequence) =
             self.recorder.sessions().outbound.next(now, (dest, placed.class), has_paths);
-        if let Some(detours) = view.table.detours(dest).filter(|_| sequence.is_none() && has_way)
+        if let Some(detours) = paths.detours.filter(|_| sequence.is_none() && has_way)
             && detours.protection.as_ref().is_some_and(|it| it.lossy == Some(placed.path))
         {
-            placed.links = detours.path(detours.newborn(placed.class.priority())).1;
+            (*path, placed.links) = detours.path(detours.newborn(placed.class.priority()));
         }
         let mut options = OptionsBuffer::default();
         sequence.inspect(|&it| options.add_sequence(it));
@@ -64,14 +63,15 @@ impl Switch {
         &mut self,
         now: Time,
         view: View<'_>,
-        placed: &Placement<'_>,
+        (paths, placed): (Paths<'_>, &Placement<'_>),
         (original, size): (&Outgoing<'_>, usize),
         output: &mut impl Output,
     ) {
         let copy_size = original.header.options.for_copy().and_then(|options| {
             let header = Header { options: options.as_options(), ..original.header };
-            let Protection { second: (path, links), is_sole, is_staggered, .. } =
-                protection(view, placed.dest)?;
+            let Protection { second: (path, links), is_sole, is_staggered, .. } = paths.detours?.copies()?;
+            let mut room = None;
+            let links = paths.slots(links, || paths.way(*path), &mut room);
             let header = Header { path: if *is_sole { header.path } else { path.label() }, ..header };
             if *is_sole || *is_staggered {
                 let (&link, rest) = links.split_first().filter(|(_, rest)| rest.len() <= Slots::MOST)?;
@@ -85,6 +85,10 @@ impl Switch {
             }
             self.send_copy(now, view, header, links, original.payload, output)
         });
+        if let Some((size, protection)) = copy_size.zip(paths.detours.and_then(Detours::copies)) {
+            let metered = paths.metered_tunnels(view.table, placed.dest, protection.second.0);
+            self.recorder.count_metered((original.tenancy, placed.class), metered, size);
+        }
         self.recorder.sessions().outbound.count((placed.dest, placed.class), size, copy_size);
     }
 
@@ -96,7 +100,7 @@ impl Switch {
                 && let Ok(DataPacket { header, slots, inner, .. }) = DataPacket::parse(datagram)
             {
                 links.clear();
-                links.extend([*link].into_iter().chain(slots.waypoints()));
+                links.extend([*link].into_iter().chain(slots.words()));
                 self.send_copy(now, view, header, &links, inner, output);
             }
         }
@@ -113,7 +117,7 @@ impl Switch {
         payload: &[u8],
         output: &mut impl Output,
     ) -> Option<usize> {
-        let hop = Hop::first(view.table, header.dest, links).ok().filter(|hop| hop.on_detour)?;
+        let hop = Hop::first(view.table, header.dest, links, header.rule).ok().filter(|hop| hop.on_detour)?;
         let payload = (payload, view.key_for(header.dest).ok()?);
         // Copies use only what all tenants leave of a tunnel.
         Some(self.send(now, hop.link, &hop.start(view.table, header, Tenancy::NONE, payload), output))

@@ -4,10 +4,12 @@ use std::num::NonZeroU16;
 
 use neap_core::{LinkId, NodeId, Priority, Time};
 use neap_header::step::{self, Refusal, Transit};
-use neap_header::{EMPTY_SLOT, Fixed, LARGE_TTL, TEST_LABEL};
+use neap_header::{EMPTY_SLOT, Fixed, LARGE_TTL, Rule, TEST_LABEL};
 
 use super::Switch;
 use super::hop::Hop;
+use super::messages::answer;
+use super::rules::link_to;
 use crate::fate::Fate;
 use crate::header::{DataPacket, Header, ShortTag};
 use crate::icmp;
@@ -52,6 +54,10 @@ impl Switch {
             dest: fixed.dest(),
             waypoint,
             rule: fixed.rule(),
+            next_node: match fixed.next_node_offset().filter(|_| fixed.rule() != Rule::AnyPath) {
+                Some(at) => u16::from_be_bytes(*head[at..].first_chunk()?),
+                None => fixed.dest(),
+            },
             is_copy_or_test: options.is_copy() || options.is_test() || fixed.label() == TEST_LABEL,
             visited: fixed.visited().into(),
             ttl: fixed.ttl(),
@@ -95,16 +101,26 @@ impl Switch {
             return Fate::NoTransit;
         }
         let waypoint = packet.slots.waypoints().next().map(|link| link.0);
-        let transit = Transit {
+        let ttl = if trail.len() < header.ttl.into() { header.ttl } else { whole_ttl(&mut packet) };
+        let (next_node, is_copy_or_test) = (packet.next_node(), header.options.is_copy() || header.is_test());
+        let transit = |waypoint| Transit {
             dest: header.dest.0,
             waypoint,
             rule: header.rule,
-            is_copy_or_test: header.options.is_copy() || header.is_test(),
+            next_node: next_node.0,
+            is_copy_or_test,
             visited: trail.len(),
-            ttl: if trail.len() < header.ttl.into() { header.ttl } else { whole_ttl(&mut packet) },
+            ttl,
             is_on_trail: |neighbour| trail.nodes().any(|node| node.0 == neighbour),
         };
-        let hop = step::relay(view.table, transit);
+        let mut hop = step::relay(view.table, transit(waypoint));
+        // Any tunnel to the node that a bound packet names will do, as after a restart that has given the links new numbers.
+        if header.rule != Rule::AnyPath && !is_copy_or_test && matches!(hop, Err(Refusal::Strays)) {
+            hop = step::relay(
+                view.table,
+                transit(link_to(view.table, next_node, header.rule).map(|link| link.0)),
+            );
+        }
         if waypoint.is_some() && !matches!(hop, Err(Refusal::Strays | Refusal::Expired)) {
             self.recorder.count_detour(hop.is_ok_and(|hop| hop.on_detour));
         }
@@ -125,6 +141,7 @@ impl Switch {
                 Fate::Relayed
             }
             Err(Refusal::Expired) => self.expire(now, view, sender, packet, output),
+            Err(Refusal::Strays) if header.rule != Rule::AnyPath => Fate::Disallowed,
             Err(Refusal::NoRoute | Refusal::Strays) => Fate::NoRoute,
             Err(Refusal::Revisit) => Fate::Revisit,
         }
@@ -141,7 +158,7 @@ impl Switch {
         packet: DataPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
-        let (header, relays) = (packet.header, packet.relays());
+        let (header, trail, relays) = (packet.header, packet.trail(sender), packet.relays());
         if header.options.is_copy() || !self.errors.allow(now) {
             return Fate::Expired;
         }
@@ -151,7 +168,13 @@ impl Switch {
             && let Ok(mut inner) = IpPacket::parse(packet.inner)
         {
             inner.catch_up(relays, header.tos);
-            if icmp::answer(icmp::TIME_EXCEEDED, &inner, view.addresses, &mut self.error) {
+            if !icmp::answer(icmp::TIME_EXCEEDED, &inner, view.addresses, &mut self.error) {
+                return Fate::Expired;
+            }
+            // A relay may not know the tenant or the class, so it cannot give the error a rule of its own.
+            if header.rule != Rule::AnyPath {
+                answer(view, (trail, header.rule), &self.error, output);
+            } else {
                 self.recorder.allow_errors(&inner);
                 let mut error = std::mem::take(&mut self.error);
                 self.ingress(now, view, &mut error, output);

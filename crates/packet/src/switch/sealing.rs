@@ -10,7 +10,7 @@ use neap_header::{Fixed, LARGE_TTL};
 use neap_sealing::Refused;
 
 use super::Switch;
-use super::messages::{send_unsealed, tell};
+use super::messages::{answer, send_unsealed};
 use crate::fate::Fate;
 use crate::header::{DataPacket, Slots, Trail};
 use crate::ip::IpPacket;
@@ -78,7 +78,12 @@ impl Switch {
         let mut datagram = Vec::new();
         packet.header.encode(Trail::default(), Slots::NONE, &mut datagram);
         datagram.extend_from_slice(packet.inner);
-        tell(view, packet.ingress(sender), Carried::Expired(v4, v6), &datagram, output);
+        answer(
+            view,
+            (packet.trail(sender), packet.header.rule),
+            &Carried::Expired(v4, v6).wrap(&datagram),
+            output,
+        );
     }
 
     /// Tells the host that its packet has expired at this relay, if the seal proves that it sent one with a low TTL.

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use super::definition::Tenancy;
 use super::own_errors;
+use super::regions::Region;
 use super::registry::Tenants;
 use super::rules::{Denial, TenantRules, Verdict};
+use crate::dissect::Dissection;
 use crate::fragments::Fragment;
 use crate::icmp;
 use crate::ip::IpPacket;
@@ -20,13 +22,15 @@ pub(crate) struct Checker {
     tally: Arc<Tally>,
     /// It is made with the first packet that these rules check, and takes about 1 MB.
     verdicts: Option<PairCache<Verdict, 8192>>,
+    /// The same for the regions, if any tenant has one.
+    regions: Option<PairCache<Region, 2048>>,
 }
 
 impl Checker {
     #[cold]
     pub fn new(tenants: &Tenants) -> Self {
         let (edition, rules, tally) = tenants.subscribe();
-        Self { edition, rules, tally, verdicts: None }
+        Self { edition, rules, tally, verdicts: None, regions: None }
     }
 
     /// The tenant that has this number in a header.
@@ -76,6 +80,35 @@ impl Checker {
             Ok(tenant) => Some(self.rules.tenancy(tenant)),
             Err(denial) => tenants.used_to_allow(packet).then(|| self.rules.tenancy(Some(denial.tenant()))),
         }
+    }
+
+    /// Where a packet must stay that has just been found to be of this tenant.
+    #[inline(always)]
+    pub fn region(&mut self, tenants: &Tenants, packet: &IpPacket<'_>, tenancy: Tenancy) -> Region {
+        match self.rules.has_regions() && !tenants.is_empty() {
+            true => self.find_region(tenants, packet, tenancy),
+            false => Region::ANYWHERE,
+        }
+    }
+
+    /// An ICMP error has a part of the packet that it quotes, so it stays where that must too.
+    #[inline(never)]
+    fn find_region(&mut self, tenants: &Tenants, packet: &IpPacket<'_>, tenancy: Tenancy) -> Region {
+        let (rules, ends) = (&*self.rules, || [packet.source(), packet.destination()]);
+        let own = || {
+            rules
+                .tenants()
+                .get(usize::from(tenancy.position))
+                .into_iter()
+                .chain(rules.confining(ends(), None))
+        };
+        if let Some(quote) = icmp::quote(packet) {
+            let quoted = Dissection::of_view(quote).headers();
+            let theirs = rules.confining(quoted.outer_addresses(), quoted.wrapper.map(|it| it.vni));
+            return tenants.regions.of(own().chain(theirs).map(|it| &it.within));
+        }
+        let work_out = || tenants.regions.of(own().map(|it| &it.within));
+        self.regions.get_or_insert_with(PairCache::new).recall(tenancy.position.into(), packet, work_out)
     }
 
     /// An ICMP error about a flow that this node has not seen passes only as any other packet of its sender's would.

@@ -20,6 +20,9 @@ pub struct Tenant {
     pub weight: u16,
     /// The other addresses that it may exchange packets with.
     pub may_reach: Vec<IpNet>,
+    /// Unless this is empty, every node that its packets visit has one of these tags. They are in order.
+    #[serde(skip)]
+    pub within: Vec<String>,
 }
 
 impl Tenant {

@@ -53,7 +53,14 @@ mod tests {
 
     fn tenant(name: &str, prefix: &str) -> Tenant {
         let prefixes = vec![prefix.parse().unwrap()];
-        Tenant { name: name.into(), prefixes, vnis: Vec::new(), weight: 1, may_reach: Vec::new() }
+        Tenant {
+            name: name.into(),
+            prefixes,
+            vnis: Vec::new(),
+            weight: 1,
+            may_reach: Vec::new(),
+            within: Vec::new(),
+        }
     }
 
     #[test]

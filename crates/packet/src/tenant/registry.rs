@@ -9,6 +9,7 @@ use neap_core::Count;
 use parking_lot::{Mutex, RwLock};
 
 use super::definition::Tenant;
+use super::regions::Regions;
 use super::rules::TenantRules;
 use super::seen::Seen;
 use crate::fragments::Fragments;
@@ -45,6 +46,7 @@ impl State {
 
 pub struct Tenants {
     pub(crate) seen: Seen,
+    pub regions: Regions,
     /// It is new after each change of the tenants, and zero while there are none.
     edition: AtomicU64,
     state: Mutex<State>,
@@ -57,6 +59,7 @@ impl Default for Tenants {
     fn default() -> Self {
         Self {
             seen: Seen::default(),
+            regions: Regions::default(),
             edition: 0.into(),
             state: Mutex::default(),
             former: RwLock::default(),

@@ -76,6 +76,7 @@ pub struct TenantRules {
     addresses: Owners,
     vnis: Owners,
     digest: Option<u64>,
+    has_regions: bool,
 }
 
 impl TenantRules {
@@ -95,7 +96,9 @@ impl TenantRules {
             let Reach { all, named } = reach(it);
             let sets = [Ranges::of_prefixes(&it.prefixes), Ranges::of(&it.vnis), all, named];
             let numbers = sets.iter().flat_map(|set| [set.0.len() as u128].into_iter().chain(set.edges()));
-            numbers.flat_map(|it| [(it >> 64) as u64, it as u64]).fold(mix(1 << 16, it.weight.into()), mix)
+            let tags = it.within.iter().flat_map(|tag| tag.bytes().chain([0])).map(u64::from);
+            let words = numbers.flat_map(|it| [(it >> 64) as u64, it as u64]).chain(tags);
+            words.fold(mix(1 << 16, it.weight.into()), mix)
         };
         Self {
             tenants: tenants.to_vec(),
@@ -105,6 +108,7 @@ impl TenantRules {
             addresses: Owners::new(tenants.iter().map(|it| Ranges::of_prefixes(&it.prefixes))),
             vnis: Owners::new(tenants.iter().map(|it| Ranges::of(&it.vnis))),
             digest: tenants.iter().map(digest).reduce(u64::wrapping_add),
+            has_regions: tenants.iter().any(|it| !it.within.is_empty()),
         }
     }
 
@@ -133,6 +137,23 @@ impl TenantRules {
 
     pub fn vni_owner(&self, vni: u32) -> Option<usize> {
         self.vnis.of(vni.into())
+    }
+
+    /// Whether any tenant has a `within`.
+    #[inline]
+    pub fn has_regions(&self) -> bool {
+        self.has_regions
+    }
+
+    /// The tenants whose `within` holds for a flow with these addresses and this VNI.
+    pub fn confining(&self, ends: [IpAddr; 2], vni: Option<u32>) -> impl Iterator<Item = &Tenant> {
+        let [from, to] = ends.map(|it| self.owner(it));
+        let owners = [
+            from,
+            to.filter(|_| to != from),
+            vni.filter(|_| from.or(to).is_none()).and_then(|it| self.vni_owner(it)),
+        ];
+        owners.into_iter().flatten().map(|it| &self.tenants[it]).filter(|it| !it.within.is_empty())
     }
 
     pub(super) fn has_vnis(&self) -> bool {

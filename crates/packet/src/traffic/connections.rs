@@ -26,6 +26,8 @@ use super::mirror::{Mirror, Place, Record};
 use crate::anycast::{Anycast, REMEMBER_OPEN};
 use crate::ip::{FIN, IpPacket, RST, SYN};
 use crate::prefix_table::PrefixTable;
+use crate::rules::Allowed;
+use crate::view::View;
 
 /// A drain asks about connections far more often than this.
 const WATCHED_FOR: Span = Span::secs(30);
@@ -254,12 +256,13 @@ impl Connections {
         now: Time,
         (key, packet): (u64, &IpPacket<'_>),
         (anycast, best): (&Anycast, NodeId),
+        allowed: Allowed<'_>,
         was_running: impl Fn() -> bool,
     ) -> Option<NodeId> {
         if queries::is_dns_query(packet) {
             return Some(best);
         }
-        let or_best = |node| if anycast.keeps(now, node) { node } else { best };
+        let or_best = |node| if allowed.keeps(now, anycast, node) { node } else { best };
         let (entries, flags) = (self.entries.pin(), packet.tcp_flags());
         let is_syn = flags.is_some_and(|flags| flags & SYN != 0);
         let known = entries.get(&key);
@@ -276,7 +279,7 @@ impl Connections {
                     }
                     None => (best, UNASKED),
                 };
-                let has_choice = anycast.keepers(now).any(|it| it != node);
+                let has_choice = allowed.keepers(now, anycast).any(|it| it != node);
                 self.begin(
                     now.max(anycast.since),
                     (key, packet),
@@ -290,7 +293,9 @@ impl Connections {
         };
         let node = (!connection.is_waiting()).then(|| connection.node());
         let certainty = &connection.certainty;
-        if certainty.load(Relaxed) == UNASKED && self.inquiries.open(now, key, connection.address, node) {
+        if certainty.load(Relaxed) == UNASKED
+            && self.inquiries.open(now, key, (connection.address, allowed.rule), node)
+        {
             _ = certainty.compare_exchange(UNASKED, ASKED, Relaxed, Relaxed);
         }
         node
@@ -409,8 +414,8 @@ impl Connections {
     }
 
     /// Moves the connections whose nodes have been found. Gives the questions to send, and the packets that have waited.
-    pub(crate) fn advance(&self, now: Time, table: &PrefixTable) -> (Questions, Vec<Vec<u8>>) {
-        let (questions, findings) = self.inquiries.advance(now, table);
+    pub(crate) fn advance(&self, now: Time, view: View<'_>) -> (Questions, Vec<Vec<u8>>) {
+        let (questions, findings) = self.inquiries.advance(now, view);
         let entries = self.entries.pin();
         let settle = |Finding { key, node, held }| {
             // A connection that is settled already has begun anew on the same ports.

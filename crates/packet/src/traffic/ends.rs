@@ -107,10 +107,10 @@ impl Recorder {
             .and_then(|_| self.traffic.connections.peek(self.traffic.connection_key(packet)));
         let dest = connection.or_else(|| view.prefixes.lookup(address)).or_else(|| blocks.lost_node(address));
         let Some(dest) = dest else { return };
-        let Some(tenancy) = self.checker.whose_loss(&self.traffic.tenants, packet) else {
+        let Some((_, class)) = self.identify(packet) else {
             return self.blocks.forbidden.push(dest);
         };
-        let Placement { class, flow, .. } = self.place(now, dest, &Dissection::of(packet), tenancy, None);
+        let flow = flow_of(&self.traffic.fragments, &Dissection::of(packet));
         let key = blocks::key(dest, class, false);
         self.blocks.depart(&self.traffic.blocks, now, key, Departure::Dropped, (flow, packet));
     }

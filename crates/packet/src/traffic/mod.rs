@@ -24,7 +24,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use etherparse::PacketBuilder;
-use neap_core::{Detours, Ended, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Sender, Span, Time};
+use neap_core::{
+    Detours, Ended, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, RuleId, Sender, Span, Time,
+};
 use parking_lot::Mutex;
 
 pub(crate) use self::connections::{Answer, Question};
@@ -41,12 +43,14 @@ use crate::anycast::Anycast;
 use crate::blocks::{Blocks, Tally};
 use crate::class::{ClassId, Classes, Classifier};
 use crate::dissect::{Dissection, FlowHeaders};
+use crate::fate::Fate;
 use crate::flow_label::FlowLabeller;
 use crate::fragments::Fragments;
 use crate::icmp;
 use crate::ip::{FIN, IpPacket, RST, SYN, Turned};
 use crate::prefix_table::PrefixTable;
 use crate::protection::Sessions;
+use crate::rules::{Allowed, Dropping, RuleTally, RuleTotals, Terms, Wish, Wishes};
 use crate::streams::{Counter, Ends};
 use crate::tenant::{Checker, Tenancy, Tenants};
 use crate::view::View;
@@ -56,18 +60,32 @@ type FlowKey = (NodeId, FlowId);
 type SenderKey = (LinkId, NodeId, NodeId, (Priority, bool));
 
 /// The flows to one destination that have no entry are hashed into this many buckets. The core takes each for a
-/// flow, so it moves them a sixty-fourth at a time. The buckets have the lowest ids.
+/// flow, so it moves them a sixty-fourth at a time. Each rule has buckets of its own, as far as there are ids.
 const BUCKETS: u32 = 64;
+/// The lowest ids are those of buckets, and no flow has one.
+const BUCKET_IDS: u32 = 1 << 16;
+
+fn bucket_of(flow: FlowId, rule: RuleId) -> FlowId {
+    FlowId((flow.0 % BUCKETS + BUCKETS * u32::from(rule.0)) % BUCKET_IDS)
+}
 
 impl Key for FlowKey {
-    fn bucket(self) -> Option<Self> {
-        Some((self.0, FlowId(self.1.0 % BUCKETS)))
+    fn bucket(self, rule: RuleId) -> Option<Self> {
+        Some((self.0, bucket_of(self.1, rule)))
+    }
+
+    fn is_bucket(self) -> bool {
+        self.1.0 < BUCKET_IDS
     }
 }
 
 impl Key for SenderKey {
-    fn bucket(self) -> Option<Self> {
+    fn bucket(self, _: RuleId) -> Option<Self> {
         None
+    }
+
+    fn is_bucket(self) -> bool {
+        false
     }
 }
 
@@ -78,6 +96,8 @@ pub struct Traffic {
     pub connections: Connections,
     pub sessions: Sessions,
     pub exit_probes: ExitProbes,
+    pub wishes: Wishes,
+    pub rule_totals: RuleTotals,
     flows: Arc<RateTable<FlowKey, FlowHeaders>>,
     senders: Arc<RateTable<SenderKey>>,
     /// Where first fragments leave their flows, their labels, their anycast connections, and whether they went to a standby.
@@ -118,7 +138,7 @@ fn flow((dest, id): FlowKey, entry: &Entry<FlowHeaders>, rate: Rate) -> Flow {
         elastic: entry.is_elastic(),
         priority: entry.class().priority(),
         protected: entry.class().is_protected(),
-        rule: <_>::default(),
+        rule: entry.rule(),
         largest: entry.largest(),
         bursts: entry.bursts(rate).filter(|_| !entry.is_elastic()),
         services: (!(dest, id).is_bucket()).then(|| entry.label.tuple.services()),
@@ -131,7 +151,8 @@ fn sender((_, ingress, dest, (priority, repair)): SenderKey, entry: &Entry<()>, 
 
 #[inline]
 fn flow_of(fragments: &Fragments, packet: &Dissection<'_>) -> FlowId {
-    FlowId(fragments.share(packet.fragments(), packet.hash() as u32))
+    let hash = fragments.share(packet.fragments(), packet.hash() as u32);
+    FlowId(if hash < BUCKET_IDS { hash + BUCKET_IDS } else { hash })
 }
 
 impl Default for Traffic {
@@ -157,6 +178,8 @@ impl Traffic {
             connections: Connections::new(limit * Self::CONNECTIONS_PER_FLOW, mirror.clone()),
             sessions: Sessions::default(),
             exit_probes: ExitProbes::default(),
+            wishes: Wishes::default(),
+            rule_totals: RuleTotals::default(),
             flows: RateTable::new(limit).into(),
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
@@ -221,7 +244,7 @@ impl Traffic {
 
     /// An anycast connection goes by the outer headers, which are all that an ICMP error is sure to quote.
     fn connection_key(&self, packet: &IpPacket<'_>) -> u64 {
-        packet.hash_with(flow_of(&self.connection_fragments, &Dissection::outermost(packet)).0.into())
+        packet.hash_with(flow_of(&self.connection_fragments, &Dissection::outermost(packet.view())).0.into())
     }
 
     /// Whether, at the last sweep, any traffic had been sent or relayed to `dest` within [`FORGET_AFTER`].
@@ -371,6 +394,7 @@ pub struct Recorder {
     sent: Counter,
     arrived: Counter,
     pub(crate) blocks: Tally,
+    rule_tally: RuleTally,
     detoured: u64,
     fallbacks: u64,
 }
@@ -381,6 +405,7 @@ pub struct Placement<'a> {
     pub dest: NodeId,
     pub flow: FlowId,
     pub class: ClassId,
+    pub rule: RuleId,
     pub path: PathId,
     pub links: &'a [LinkId],
     /// The path is the flow's own, and not its bucket's.
@@ -411,6 +436,7 @@ impl Recorder {
             sent: Counter::new(traffic.ends.sent.clone()),
             arrived: Counter::new(traffic.ends.arrived.clone()),
             blocks: Tally::default(),
+            rule_tally: RuleTally::default(),
             traffic,
             flows,
             senders,
@@ -436,8 +462,8 @@ impl Recorder {
     pub(crate) fn anycast_node(
         &self,
         now: Time,
-        anycast: &Anycast,
-        best: NodeId,
+        (anycast, best): (&Anycast, NodeId),
+        allowed: Allowed<'_>,
         packet: &IpPacket<'_>,
     ) -> Option<NodeId> {
         let Traffic { connections, flows, fragments, .. } = &*self.traffic;
@@ -446,10 +472,10 @@ impl Recorder {
             // An error goes to the node whose packet it is about, or that node would never learn a path's MTU.
             let node =
                 icmp::turn_quote(packet, &mut Turned::default()).and_then(|it| connections.peek(key(&it)));
-            return Some(node.filter(|&node| anycast.keeps(now, node)).unwrap_or(best));
+            return Some(node.filter(|&node| allowed.keeps(now, anycast, node)).unwrap_or(best));
         }
         let was_running = || flows.contains((anycast.first, flow_of(fragments, &Dissection::of(packet))));
-        connections.node_of(now, (key(packet), packet), (anycast, best), was_running)
+        connections.node_of(now, (key(packet), packet), (anycast, best), allowed, was_running)
     }
 
     /// Keeps a packet for which no node was found, if it is the first of a connection that is being asked about.
@@ -538,28 +564,65 @@ impl Recorder {
         self.checker.count_sent(tenancy, bytes);
     }
 
-    #[cold]
-    pub(crate) fn priority_of(&mut self, packet: &IpPacket<'_>) -> Option<Priority> {
-        let tenancy = self.checker.whose_loss(&self.traffic.tenants, packet)?;
-        Some(self.classifier.classify(&self.traffic.classes, &Dissection::of(packet), tenancy).priority())
+    #[inline]
+    pub fn classify(&mut self, packet: &Dissection<'_>, tenancy: Tenancy) -> ClassId {
+        self.classifier.classify(&self.traffic.classes, packet, tenancy)
     }
 
-    /// Chooses the class and path of a packet that enters the overlay here. Once it is sent, call [`Self::count_flow`].
+    /// The tenant and the class of a packet of the host's that is not being sent, unless it was never to pass.
+    #[cold]
+    pub(crate) fn identify(&mut self, packet: &IpPacket<'_>) -> Option<(Tenancy, ClassId)> {
+        let tenancy = self.checker.whose_loss(&self.traffic.tenants, packet)?;
+        Some((tenancy, self.classify(&Dissection::of(packet), tenancy)))
+    }
+
+    /// The terms of the packet whose tenant and class have just been found.
+    #[inline(always)]
+    pub(crate) fn terms(&mut self, packet: &IpPacket<'_>, (tenancy, class): (Tenancy, ClassId)) -> Terms {
+        let region = self.checker.region(&self.traffic.tenants, packet, tenancy);
+        Terms { metered: self.classifier.metered(packet, class, tenancy), region }
+    }
+
+    /// Gives the fate of the packet that has to wait for this.
+    pub(crate) fn wish(&self, now: Time, wish: Wish) -> Fate {
+        self.traffic.wishes.make(now, wish);
+        Fate::Pending
+    }
+
+    /// Counts a packet whose path has so many metered `tunnels`.
+    #[inline]
+    pub(crate) fn count_metered(&mut self, (tenancy, class): (Tenancy, ClassId), tunnels: u8, bytes: usize) {
+        if tunnels > 0 {
+            self.rule_tally.of(class, tenancy).metered_bytes += u64::from(tunnels) * bytes as u64;
+        }
+    }
+
+    /// Counts a packet of the host's that is dropped because of its rule.
+    pub(crate) fn count_disallowed(&mut self, now: Time, dest: Option<NodeId>, packet: &IpPacket<'_>) {
+        if let Some((tenancy, class)) = self.identify(packet) {
+            self.rule_tally.of(class, tenancy).dropped_packets += 1;
+            let (terms, ends) =
+                (self.terms(packet, (tenancy, class)), [packet.source(), packet.destination()]);
+            dest.inspect(|&dest| self.rule_tally.note(now, Dropping { dest, class, terms }, ends));
+        }
+    }
+
+    /// Chooses the path of a packet that enters the overlay here. Once it is sent, call [`Self::count_flow`].
     pub fn place<'a>(
         &mut self,
         now: Time,
         dest: NodeId,
         packet: &Dissection<'_>,
-        tenancy: Tenancy,
+        (class, rule): (ClassId, RuleId),
         detours: Option<&'a Detours>,
     ) -> Placement<'a> {
         let flow = flow_of(&self.traffic.fragments, packet);
-        let class = self.classifier.classify(&self.traffic.classes, packet, tenancy);
         let Some(detours) = detours else {
             return Placement {
                 dest,
                 flow,
                 class,
+                rule,
                 path: PathId::VECTOR,
                 links: &[],
                 is_apart: false,
@@ -569,7 +632,7 @@ impl Recorder {
         };
         let (mut id, mut last) = (flow, self.flows.last_path((dest, flow)));
         if last.is_none() && !detours.has_moved(flow) {
-            let bucket = FlowId(flow.0 % BUCKETS);
+            let bucket = bucket_of(flow, rule);
             let shared = self.flows.last_path((dest, bucket));
             if shared.is_some() || self.traffic.flows.is_crowded(now) {
                 (id, last) = (bucket, shared);
@@ -586,6 +649,7 @@ impl Recorder {
             dest,
             flow,
             class,
+            rule,
             path,
             links,
             is_apart: id == flow,
@@ -601,7 +665,7 @@ impl Recorder {
             self.traffic.quotas.count(now, (placed.dest, placed.path), bytes, placed.expected);
         }
         self.flows.count(now, (placed.dest, placed.flow), (placed.path, placed.is_apart), bytes, || {
-            (packet.headers(), packet.is_elastic(), placed.class)
+            (packet.headers(), packet.is_elastic(), placed.class, placed.rule)
         });
     }
 
@@ -616,7 +680,7 @@ impl Recorder {
         bytes: usize,
     ) {
         self.senders.count(now, (link, ingress, dest, rank), (PathId::VECTOR, false), bytes, || {
-            ((), false, ClassId::default())
+            ((), false, ClassId::default(), RuleId::default())
         });
     }
 
@@ -632,6 +696,7 @@ impl Recorder {
         self.sent.flush();
         self.arrived.flush();
         self.blocks.flush(&self.traffic.blocks);
+        self.rule_tally.flush(&self.traffic.rule_totals);
         drain(&mut self.detoured, &self.traffic.detoured);
         drain(&mut self.fallbacks, &self.traffic.fallbacks);
     }

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use foldhash::fast::RandomState;
-use neap_core::{Bursts, Count, FlowSent, PathId, Rate, Span, Time};
+use neap_core::{Bursts, Count, FlowSent, PathId, Rate, RuleId, Span, Time};
 use parking_lot::Mutex;
 
 use super::rate::{RateMeter, Reader};
@@ -29,13 +29,11 @@ const RESERVE: usize = 8;
 const LEAST_FLOOD: u64 = 64;
 
 pub trait Key: Copy + Hash + Eq {
-    /// The key that stands for this one and many others while the table is crowded. A bucket is its own bucket.
+    /// The key that stands for this one and many others of its rule while the table is crowded.
     /// There must be few buckets, as the table takes them all, beyond its limit.
-    fn bucket(self) -> Option<Self>;
+    fn bucket(self, rule: RuleId) -> Option<Self>;
 
-    fn is_bucket(self) -> bool {
-        self.bucket() == Some(self)
-    }
+    fn is_bucket(self) -> bool;
 }
 
 /// Successive packets with one key, which are recorded at once so that threads do not fight over an entry.
@@ -49,6 +47,7 @@ struct Run<K, L> {
     path: PathId,
     elastic: bool,
     class: ClassId,
+    rule: RuleId,
     /// The path is not known to be that of the key's bucket, so the key needs an entry.
     is_apart: bool,
 }
@@ -59,6 +58,7 @@ pub struct Entry<L> {
     pub began: Time,
     meter: RateMeter,
     class: AtomicU32,
+    rule: AtomicU16,
     path: AtomicU16,
     largest: AtomicU16,
     elastic: AtomicBool,
@@ -85,6 +85,10 @@ impl<L> Entry<L> {
 
     pub fn class(&self) -> ClassId {
         ClassId(self.class.load(Relaxed))
+    }
+
+    pub fn rule(&self) -> RuleId {
+        RuleId(self.rule.load(Relaxed))
     }
 
     pub fn largest(&self) -> u16 {
@@ -150,6 +154,7 @@ impl<K: Key, L: Copy> RateTable<K, L> {
                     path: run.path.0.into(),
                     elastic: run.elastic.into(),
                     class: run.class.0.into(),
+                    rule: run.rule.0.into(),
                     largest: run.largest.into(),
                 };
                 match entries.try_insert(run.key, entry) {
@@ -164,13 +169,14 @@ impl<K: Key, L: Copy> RateTable<K, L> {
                 // Many flows together do not slow down as one elastic flow would, and are of no one class.
                 let as_bucket =
                     |key| Run { key, elastic: false, class: ClassId::default(), is_apart: true, ..*run };
-                run.key.bucket().map(|bucket| self.record(&as_bucket(bucket), draw));
+                run.key.bucket(run.rule).map(|bucket| self.record(&as_bucket(bucket), draw));
                 return false;
             }
         };
         entry.meter.add(run.at, run.count);
         entry.path.store(run.path.0, Relaxed);
         entry.class.store(run.class.0, Relaxed);
+        entry.rule.store(run.rule.0, Relaxed);
         if run.largest > entry.largest() {
             entry.largest.fetch_max(run.largest, Relaxed);
         }
@@ -247,7 +253,8 @@ impl<K: Key, L: Copy> RateTable<K, L> {
             let covers = |it: &Entry<L>| {
                 it.path() == entry.path() && it.meter.last_packet() >= entry.meter.last_packet()
             };
-            key.bucket().is_none_or(|bucket| bucket != *key && entries.get(&bucket).is_some_and(covers))
+            key.bucket(entry.rule())
+                .is_none_or(|bucket| !key.is_bucket() && entries.get(&bucket).is_some_and(covers))
         };
         let (mut reader, mut evictable) = (self.reader.lock(), Vec::new());
         for (key, entry) in entries.iter() {
@@ -295,7 +302,7 @@ impl<K: Key, L: Copy> Writer<K, L> {
     pub fn last_path(&self, key: K) -> Option<PathId> {
         let stands_for = |run: &Run<K, L>| match run.is_apart {
             true => run.key == key,
-            false => run.key.bucket() == Some(key) && self.table.is_crowded(run.at),
+            false => run.key.bucket(run.rule) == Some(key) && self.table.is_crowded(run.at),
         };
         self.run
             .as_ref()
@@ -305,7 +312,7 @@ impl<K: Key, L: Copy> Writer<K, L> {
     }
 
     /// `is_apart` says that the path was not chosen by the key's bucket. `describe` gives the label, whether the
-    /// packet is elastic, and its class.
+    /// packet is elastic, its class and its rule.
     #[inline]
     pub fn count(
         &mut self,
@@ -313,14 +320,14 @@ impl<K: Key, L: Copy> Writer<K, L> {
         key: K,
         (path, is_apart): (PathId, bool),
         bytes: usize,
-        describe: impl FnOnce() -> (L, bool, ClassId),
+        describe: impl FnOnce() -> (L, bool, ClassId, RuleId),
     ) {
         if self.run.as_ref().is_some_and(|run| (run.key, run.path) != (key, path)) {
             self.end_run();
         }
         let begin = || {
-            let (label, elastic, class) = describe();
-            Run { key, label, at, count: Count::default(), largest: 0, path, elastic, class, is_apart }
+            let (label, elastic, class, rule) = describe();
+            Run { key, label, at, count: Count::default(), largest: 0, path, elastic, class, rule, is_apart }
         };
         let run = self.run.get_or_insert_with(begin);
         run.largest = run.largest.max(bytes.try_into().unwrap_or(u16::MAX));

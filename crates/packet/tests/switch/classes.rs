@@ -61,7 +61,7 @@ pub fn fragments(addresses: [&str; 2], id: u8, datagram: &[u8]) -> [Vec<u8>; 2] 
 }
 
 fn class(name: &str, entry: Match) -> Class {
-    Class { name: name.into(), matches: vec![entry], priority: Priority::High, protect: false }
+    Class { name: name.into(), matches: vec![entry], priority: Priority::High, protect: false, metered: None }
 }
 
 fn port(port: u16) -> Match {
@@ -80,7 +80,8 @@ impl Ingress {
     fn send(&mut self, mut packet: Vec<u8>) -> (String, FlowId) {
         let packet = IpPacket::parse(&mut packet).unwrap();
         let packet = Dissection::of(&packet);
-        let placed = self.1.place(Time(0), NodeId(2), &packet, Tenancy::NONE, None);
+        let class = self.1.classify(&packet, Tenancy::NONE);
+        let placed = self.1.place(Time(0), NodeId(2), &packet, (class, <_>::default()), None);
         self.1.count_flow(Time(0), placed, &packet, 100);
         self.1.flush();
         (self.0.classes.name(placed.class), placed.flow)
@@ -219,7 +220,7 @@ proptest! {
     /// The packets have every combination of values that the entries can tell apart.
     #[test]
     fn the_first_class_that_matches_wins_and_one_that_never_does_is_hidden(matches in vec(vec(entries(), 1..3), 1..6)) {
-        let named = |(at, matches): (usize, _)| Class { name: at.to_string(), matches, priority: Priority::Low, protect: false };
+        let named = |(at, matches): (usize, _)| Class { name: at.to_string(), matches, priority: Priority::Low, protect: false, metered: None };
         let classes: Vec<_> = matches.into_iter().enumerate().map(named).collect();
         let (mut ingress, mut has_won) = (Ingress::new(&classes), vec![false; classes.len()]);
         let hosts = ["10.0.0.0", "10.0.0.1", "10.0.0.2"];

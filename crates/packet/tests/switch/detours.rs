@@ -55,14 +55,21 @@ fn a_waypoint_that_is_gone_or_leads_back_falls_back_on_the_vector() {
 }
 
 #[test]
-fn a_packet_with_a_rule_about_paths_is_dropped_where_another_would_fall_back() {
+fn a_bound_packet_visits_only_the_nodes_that_it_names_wherever_its_waypoints_lead() {
     for rule in 1..=3 {
-        let fates = [&[1, 1][..], &[9, 1], &[]].map(|waypoints| {
-            let mut bound = datagram(4, &[], waypoints, &udp4(1, 4, 64, 9));
+        let send = |dest, slots: &[u8]| {
+            let mut bound = datagram(dest, &[], slots, &udp4(1, dest, 64, 9));
             bound[9] = rule << 6;
-            RING.follow(bound, &Arc::default()).pop().unwrap().2
-        });
-        assert_eq!(fates, [Fate::Delivered, Fate::NoRoute, Fate::NoRoute]);
+            let journey = RING.follow(bound, &Arc::default());
+            (Vec::from_iter(journey.iter().map(|hop| hop.0)), journey.last().unwrap().2)
+        };
+        // Node 2's link 1 leads to node 3, and its link 2 to node 4.
+        for first in [1, 2, 9] {
+            assert_eq!(send(4, &[first, 1, 3]), (vec![2, 3, 4], Fate::Delivered));
+        }
+        for slots in [&[1, 1, 5][..], &[1, 1, 1], &[1], &[9], &[]] {
+            assert_eq!(send(5, slots), (vec![2], Fate::Disallowed), "{slots:?}");
+        }
     }
 }
 

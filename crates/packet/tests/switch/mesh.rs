@@ -124,7 +124,14 @@ impl Mesh {
 
     pub fn view(&self, node: usize) -> View<'_> {
         let (table, prefixes, addresses) = &self.nodes[node - 1];
-        View { table, prefixes, addresses, tcp_mtu: 1320, keys: self.keys.get(node - 1).map(|it| &**it) }
+        View {
+            table,
+            prefixes,
+            rules: neap_packet::Rulebook::EMPTY,
+            addresses,
+            tcp_mtu: 1320,
+            keys: self.keys.get(node - 1).map(|it| &**it),
+        }
     }
 
     /// Has node 1 send any bytes to a node, with a true seal, and [follows](Self::follow) them.

@@ -22,7 +22,7 @@ const UDP: u8 = 17;
 pub fn tenant(name: &str, prefixes: &[&str], may_reach: &[&str]) -> Tenant {
     let [prefixes, may_reach] =
         [prefixes, may_reach].map(|all| all.iter().map(|it| it.parse().unwrap()).collect());
-    Tenant { name: name.into(), prefixes, vnis: Vec::new(), weight: 1, may_reach }
+    Tenant { name: name.into(), prefixes, vnis: Vec::new(), weight: 1, may_reach, within: Vec::new() }
 }
 
 /// Tenant `n` has 10.n.0.0/16 and the VNI `n`, and both may reach the hosts at 10.9.0.0/24.

@@ -105,8 +105,8 @@ impl Filler<'_> {
             return;
         }
         let fate = self.ingress(packet, switch);
-        if matches!(fate, Fate::NoRoute | Fate::NoKey) {
-            if fate == Fate::NoKey || self.awaits_route(packet, switch) {
+        if fate == Fate::NoRoute || fate.awaits_preparation() {
+            if fate.awaits_preparation() || self.awaits_route(packet, switch) {
                 return self.wait(fate, Source::Host, packet, switch);
             }
             switch.count_unsent(self.now, self.snapshot.view(), packet);
@@ -121,7 +121,10 @@ impl Filler<'_> {
         if !held.is_empty() && self.node_for(packet, switch).is_some_and(|node| held.contains(&node)) {
             return Fate::NoRoute;
         }
-        switch.ingress(self.now, self.snapshot.view(), packet, self)
+        match switch.ingress(self.now, self.snapshot.view(), packet, self) {
+            Fate::Disallowed => self.disallow(packet, switch),
+            fate => fate,
+        }
     }
 
     #[inline]
@@ -131,7 +134,11 @@ impl Filler<'_> {
             return Fate::NoRoute;
         }
         switch.set_times(self.now, self.now);
-        switch.transit(at, self.snapshot.view(), sender, packet, self)
+        let dest = packet.header.dest;
+        match switch.transit(at, self.snapshot.view(), sender, packet, self) {
+            Fate::Disallowed if self.snapshot.awaited.nodes.contains(&dest) => Fate::Pending,
+            fate => fate,
+        }
     }
 
     #[cold]
@@ -144,7 +151,7 @@ impl Filler<'_> {
     pub fn take_delayed(&mut self, switch: &mut Switch) {
         self.packets += switch.send_delayed(self.now, self.snapshot.view(), self);
         Switch::send_letters(self.snapshot.view(), self);
-        switch.probe_exits(self.snapshot.view(), self);
+        switch.probe_exits(self.now, self.snapshot.view(), self);
         for mut packet in switch.inquire(self.now, self.snapshot.view(), self) {
             self.take_from_host(&mut packet, switch);
         }

@@ -29,6 +29,7 @@ const LIMIT: usize = 700;
 const NEXT: u32 = u32::MAX;
 const DROP: u32 = 2;
 const REDIRECT: u32 = 7;
+const METERED: u16 = 1;
 
 fn table() -> Table {
     let ends = (0..LINKS).flat_map(|link| [(1, link + 2), (link + 2, link + 12)]);
@@ -42,6 +43,7 @@ fn table() -> Table {
             .map(|node| (node, routers[node].add_link(Time(0), None)));
         far_ends.extend([(a, b), (b, a)]);
     }
+    routers[0].set_link_metered(Time(0), LinkId(METERED), true);
     let mut datagram = Vec::new();
     for (now, node) in (1..2000).flat_map(|step| (0..20).map(move |node| (Time(step * 5000), node))) {
         routers[node].advance(now, &NoTraffic);
@@ -184,7 +186,8 @@ fn ordinary(table: &Table, hash: u16, payload: &[u8]) -> Vec<u8> {
 }
 
 /// Also gives the length of its header, and says whether the packet is so ordinary that the kernel must not leave it to the daemon, if that can relay it.
-fn random_datagram(random: &mut ChaCha8Rng, table: &Table, link: u16) -> (Vec<u8>, usize, bool) {
+/// Last it says whether its rule lets it take its waypoint.
+fn random_datagram(random: &mut ChaCha8Rng, table: &Table, link: u16) -> (Vec<u8>, usize, [bool; 2]) {
     let fields = Fields {
         label: random.random_range(0..32),
         tag: table.port(LinkId(link)).map_or(0, |port| port.inbound.0 as u16),
@@ -192,7 +195,11 @@ fn random_datagram(random: &mut ChaCha8Rng, table: &Table, link: u16) -> (Vec<u8
         priority: random.random_range(0..3),
         ttl: random.random_range(0..100),
         dest: random.random_range(0..19),
-        rule: if random.random_ratio(1, 8) { Rule::Bound } else { Rule::AnyPath },
+        rule: match random.random_range(0..16) {
+            0 => Rule::Bound,
+            1 => Rule::BoundUnmetered,
+            _ => Rule::AnyPath,
+        },
         flow: FlowLabel { hash: random.random(), ..FlowLabel::default() },
         slots_ahead: random.random_range(0..8),
         has_tenant: random.random(),
@@ -209,7 +216,15 @@ fn random_datagram(random: &mut ChaCha8Rng, table: &Table, link: u16) -> (Vec<u8
     let options: [&[u8]; 4] =
         [&[], &[0x14, a, b, c, d], &[0x98, 0, 0, 0, 1, a, b, c, d, 0x14, d, c, b, a], &[0x30]];
     let payload: Vec<u8> = (0..random.random_range(1..LIMIT + 20)).map(|_| random.random()).collect();
-    let datagram = datagram(fields, &trail, slot, options[random.random_range(0..4)], &payload);
+    let mut datagram = datagram(fields, &trail, slot, options[random.random_range(0..4)], &payload);
+    // Only a bound packet's relay reads this name. Link `n` leads to node `n + 2`.
+    let mut next = fields.dest;
+    if fields.slots_ahead > nodes + 1 {
+        next = if random.random() { slot.wrapping_add(2) } else { random.random_range(1..20) };
+        datagram[Fixed::SIZE + 2 * usize::from(fields.slots_ahead - 1)..][..2]
+            .copy_from_slice(&next.to_be_bytes());
+    }
+    let keeps_rule = slot.checked_add(2) == Some(next) && (fields.rule == Rule::Bound || slot != METERED);
     let header = datagram.len() - payload.len();
     let has_way =
         table.port(LinkId(slot)).is_some_and(|port| slot != link && !trail.contains(&port.neighbour.0));
@@ -220,7 +235,8 @@ fn random_datagram(random: &mut ChaCha8Rng, table: &Table, link: u16) -> (Vec<u8
         && datagram.len() <= LIMIT
         && (!fields.is_sealed || header + SEAL_MARK <= 80 && payload.len() >= SEAL_MARK + 16)
         && (slot == EMPTY_SLOT || has_way);
-    (datagram, header, is_ordinary)
+    let is_allowed = fields.rule == Rule::AnyPath || keeps_rule;
+    (datagram, header, [is_ordinary && is_allowed, is_allowed])
 }
 
 #[test]
@@ -233,7 +249,7 @@ fn the_kernel_and_the_daemon_agree_on_a_million_random_and_damaged_packets() {
         kernel.catch_up();
         for number in 0..1_000_000 {
             let (link, tos) = (random.random_range(0..=LINKS), random.random::<u8>() & random.random::<u8>());
-            let (mut datagram, header, is_ordinary) = random_datagram(random, table, link);
+            let (mut datagram, header, [is_ordinary, is_allowed]) = random_datagram(random, table, link);
             let damages = random.random_range(0..2) * random.random_range(1..4);
             for _ in 0..damages {
                 let at = random.random_range(0..datagram.len().min(40));
@@ -302,6 +318,7 @@ fn the_kernel_and_the_daemon_agree_on_a_million_random_and_damaged_packets() {
                 assert!(by_daemon.is_empty() || !is_ordinary || damages > 0 || is_broken, "{}", case());
                 continue;
             }
+            assert!(is_allowed || damages > 0 || is_broken, "{}", case());
             let (mut by_kernel, front) = kernel.opened(sent(&out, 0)).remove(0);
             relayed[usize::from(is_built_in(link))][usize::from(front.is_some())] += 1;
             // The kernel copies fields that only the next daemon reads, which must find the same in them.

@@ -8,13 +8,14 @@ use std::net::IpAddr;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use neap_core::{NodeId, Span, Time};
+use neap_core::{NodeId, RuleId, Span, Table, Time};
 use parking_lot::Mutex;
 
 use crate::anycast::Anycast;
-use crate::prefix_table::PrefixTable;
 use crate::queue::STALE_AFTER;
+use crate::rules::Allowed;
 use crate::traffic::FORGET_AFTER;
+use crate::view::View;
 
 /// Questions are gathered for this long, so that many share a packet.
 const GATHER: Span = Span::millis(10);
@@ -30,8 +31,8 @@ pub(crate) struct Question {
     pub is_guessed: bool,
 }
 
-/// By the node to ask, and the address.
-pub(crate) type Questions = BTreeMap<(NodeId, IpAddr), Vec<Question>>;
+/// By the node to ask, the address, and the connections' rule.
+pub(crate) type Questions = BTreeMap<(NodeId, IpAddr, RuleId), Vec<Question>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Answer {
@@ -44,6 +45,8 @@ pub(crate) enum Answer {
 
 struct Inquiry {
     address: IpAddr,
+    /// The connection's rule holds for the questions about it too.
+    rule: RuleId,
     /// The node that gets the flow's packets meanwhile, unless they wait.
     guess: Option<NodeId>,
     /// The first packet that waits. TCP sends the others again.
@@ -61,8 +64,12 @@ pub(crate) struct Finding {
 }
 
 impl Inquiry {
-    fn unanswered(&self, now: Time, anycast: &Anycast) -> impl Iterator<Item = NodeId> {
-        anycast.keepers(now).filter(|node| !self.answers.contains_key(node))
+    fn keepers(&self, now: Time, table: &Table, anycast: &Anycast) -> impl Iterator<Item = NodeId> {
+        Allowed { table, rule: self.rule }.keepers(now, anycast)
+    }
+
+    fn unanswered(&self, now: Time, table: &Table, anycast: &Anycast) -> impl Iterator<Item = NodeId> {
+        self.keepers(now, table, anycast).filter(|node| !self.answers.contains_key(node))
     }
 
     /// The node that has seen the connection last. An earlier one may have lost it in a failure.
@@ -76,19 +83,19 @@ impl Inquiry {
 
     /// A running connection can be at only one node. For an idle one every node is heard, and one that is restarting is
     /// awaited for as long as it keeps its connections.
-    fn is_over(&self, now: Time, anycast: &Anycast) -> bool {
+    fn is_over(&self, now: Time, table: &Table, anycast: &Anycast) -> bool {
         let is_awaited = |node| now - self.began < STALE_AFTER || anycast.awaits(node);
         self.claim().is_some_and(|(silence, _)| silence < FORGET_AFTER)
-            || !self.unanswered(now, anycast).any(is_awaited)
+            || !self.unanswered(now, table, anycast).any(is_awaited)
     }
 
     /// A TCP connection that nobody claims may still be at a node that has not denied it.
-    fn likeliest(&self, now: Time, anycast: &Anycast) -> Option<NodeId> {
+    fn likeliest(&self, now: Time, table: &Table, anycast: &Anycast) -> Option<NodeId> {
         let rank = |node| match self.answers.get(&node) {
             Some(Answer::Lacks) => None,
             answer => Some((answer.is_none(), node != anycast.former, node != anycast.chosen, node)),
         };
-        let undenied = || anycast.keepers(now).filter_map(rank).min().map(|(.., node)| node);
+        let undenied = || self.keepers(now, table, anycast).filter_map(rank).min().map(|(.., node)| node);
         self.claim().map(|(_, node)| node).or_else(|| undenied().filter(|_| self.guess.is_none()))
     }
 }
@@ -113,13 +120,19 @@ impl Inquiries {
     }
 
     /// Says whether there was room.
-    pub fn open(&self, now: Time, key: u64, address: IpAddr, guess: Option<NodeId>) -> bool {
+    pub fn open(
+        &self,
+        now: Time,
+        key: u64,
+        (address, rule): (IpAddr, RuleId),
+        guess: Option<NodeId>,
+    ) -> bool {
         if self.len.load(SeqCst) >= MOST_OPEN {
             return false;
         }
         let mut open = self.open.lock();
         let answers = BTreeMap::new();
-        open.insert(key, Inquiry { address, guess, held: None, began: now, ask_at: now, answers });
+        open.insert(key, Inquiry { address, rule, guess, held: None, began: now, ask_at: now, answers });
         self.len.store(open.len(), SeqCst);
         self.due.fetch_min((now + GATHER).0, SeqCst);
         true
@@ -143,24 +156,24 @@ impl Inquiries {
     }
 
     /// Gives the questions that are due, and the inquiries that have ended.
-    pub fn advance(&self, now: Time, table: &PrefixTable) -> (Questions, Vec<Finding>) {
+    pub fn advance(&self, now: Time, View { table, prefixes, .. }: View<'_>) -> (Questions, Vec<Finding>) {
         if now < self.due() {
             return Default::default();
         }
         let (mut open, mut due) = (self.open.lock(), Time::NEVER);
         let (mut questions, mut findings) = (Questions::new(), Vec::new());
         open.retain(|&key, inquiry| {
-            let anycast = table.anycast(inquiry.address);
-            let Some(anycast) = anycast.filter(|it| !inquiry.is_over(now, it)) else {
-                let node = anycast.and_then(|it| inquiry.likeliest(now, it));
+            let anycast = prefixes.anycast(inquiry.address);
+            let Some(anycast) = anycast.filter(|it| !inquiry.is_over(now, table, it)) else {
+                let node = anycast.and_then(|it| inquiry.likeliest(now, table, it));
                 findings.push(Finding { key, node, held: inquiry.held.take() });
                 return false;
             };
             if now >= inquiry.ask_at {
                 inquiry.ask_at = now + ASK_AGAIN;
-                for node in inquiry.unanswered(now, anycast) {
+                for node in inquiry.unanswered(now, table, anycast) {
                     let question = Question { key, is_guessed: inquiry.guess == Some(node) };
-                    questions.entry((node, inquiry.address)).or_default().push(question);
+                    questions.entry((node, inquiry.address, inquiry.rule)).or_default().push(question);
                 }
             }
             due = due.min(inquiry.ask_at);

@@ -1,4 +1,4 @@
-//! Decides which packets wait for a route, a record or a key, and tries them again.
+//! Decides which packets wait for a route, a record, a key or an allowed path, and tries them again.
 
 use neap_core::{NodeId, Priority};
 use neap_packet::{DataPacket, Fate, IpPacket, Switch};
@@ -96,8 +96,23 @@ impl Filler<'_> {
     fn give_up(&mut self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) {
         if source == Source::Host {
             switch.count_unsent(self.now, self.snapshot.view(), bytes);
+            if fate == Fate::Pending {
+                switch.count_disallowed(self.now, self.snapshot.view(), bytes);
+            }
         }
         self.count(fate);
+    }
+
+    /// Gives the fate of a packet of the host's that has no allowed path. It waits if a restart may bring one back.
+    #[cold]
+    pub(super) fn disallow(&self, packet: &mut [u8], switch: &mut Switch) -> Fate {
+        let awaited = &self.snapshot.awaited;
+        if awaited.own || !awaited.restarting.is_empty() || !awaited.held.is_empty() {
+            return Fate::Pending;
+        }
+        switch.count_unsent(self.now, self.snapshot.view(), packet);
+        switch.count_disallowed(self.now, self.snapshot.view(), packet);
+        Fate::Disallowed
     }
 
     /// Whether a packet of the host's has no route only because of a restart. The prefixes of a node that is awaited
@@ -198,6 +213,7 @@ impl Filler<'_> {
         let has_arrived = source != Source::Host && dest == Some(table.me());
         let patience = match fate {
             Fate::NoKey => RESTART_WAIT,
+            Fate::Pending if source == Source::Host => RESTART_WAIT,
             _ => awaited.patience(self.now, source == Source::Host || has_arrived, dest),
         };
         let until = self.now + patience;
