@@ -121,6 +121,7 @@ impl Findings {
                 tenants_differ: metric.is_finite() && *tenants != usual,
                 host_delay_ms: facts.map_or(0.0, |facts| facts.host_delay.as_secs() * 1e3),
                 metric_ms: millis(*metric),
+                version: versions.and_then(|it| it.program).map(|[a, b, c]| format!("{a}.{b}.{c}")),
                 config_version: versions.map(|it| format!("{:08x}", it.config)),
                 key_start: versions.and_then(|it| it.key).map(|key| BASE64_STANDARD.encode(key)),
                 policy: versions.and_then(|it| it.policy).map(|it| NodePolicy {

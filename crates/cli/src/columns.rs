@@ -18,6 +18,16 @@ pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item =
     table.trim_fmt()
 }
 
+/// Rows without headings, whose cells are wrapped so that no line is wider than this.
+pub fn wrapped<const N: usize>(width: u16, rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING).set_width(width);
+    table.set_content_arrangement(comfy_table::ContentArrangement::Dynamic);
+    table.add_rows(rows.into_iter().map(|row| row.map(|cell| Plain(&cell).to_string())));
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
 pub fn or_dash(text: Option<String>) -> String {
     text.filter(|text| !text.is_empty()).unwrap_or_else(|| "-".into())
 }

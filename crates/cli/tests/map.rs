@@ -19,6 +19,7 @@ fn fleet(nodes: &[(&str, &str)], tunnels: impl IntoIterator<Item = (u16, u16, Tu
         rules: Some(0),
         duplicate_id: false,
         wayless: Vec::new(),
+        version: None,
         config_version: None,
         key_start: None,
         policy: None,

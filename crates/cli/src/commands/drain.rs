@@ -1,5 +1,6 @@
 //! `neap drain` and `neap undrain`.
 
+use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -9,7 +10,7 @@ use neap_api::text::Plain;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::check::{Check, NotSafe, Verdict, unknown_if_silent};
+use crate::check::{Check, NotSafe, Verdict, list, unknown_if_silent};
 use crate::io::{DISK_TIMEOUT, warn};
 use crate::map::shared::Shared;
 use crate::map::survey::{self, Forecast};
@@ -24,7 +25,7 @@ const UNWATCHED: &str = "drained, but cannot tell how the traffic fares";
 
 #[derive(clap::Args)]
 pub struct Subject {
-    /// A peer or its neighbour, as `neap peers` names them; without one, the whole node
+    /// A peer or its neighbour, as `neap peers` names them, or a site for all this node's tunnels to it; without one, the whole node
     peer: Option<String>,
     /// Only the peer of that name, even if its neighbour has that name too, and further tunnels
     #[arg(long, requires = "peer")]
@@ -238,11 +239,17 @@ impl<'a> Target<'a> {
 
     fn resolve(daemon: &'a dyn Daemon, subject: &Subject) -> anyhow::Result<Self> {
         let target = Self::named(daemon, subject)?;
-        if let [name, _, ..] = &target.names[..] {
-            let (name, count) = (Plain(name), target.names.len());
-            warn(format!(
+        let (count, given) = (target.names.len(), subject.peer.as_deref().unwrap_or_default().trim());
+        let name = Plain(given);
+        match target.names.first() {
+            Some(first) if first != given => warn(format!(
+                "`{name}` stands for this node's tunnels to that site: {}. Other nodes' tunnels there stay as they are",
+                Plain(&list(&target.names))
+            )),
+            Some(_) if count > 1 => warn(format!(
                 "`{name}` stands for all {count} tunnels to that node; with --only it is the one of that name"
-            ));
+            )),
+            _ => {}
         }
         Ok(target)
     }
@@ -262,6 +269,9 @@ impl<'a> Target<'a> {
         let peers: Vec<Peer> = self.ask(&Request::Peers)?;
         let Some(named) = peers.iter().find(|it| it.interface == name) else {
             ensure!(!only, "there is no peer `{}`; see `neap peers`", Plain(name));
+            if peers.iter().all(|it| neighbour(it) != Some(name)) {
+                self.take_for_a_site(name, &peers);
+            }
             return Ok(());
         };
         let to_node: Vec<_> = peers.iter().filter(|it| neighbour(it) == Some(name)).collect();
@@ -281,6 +291,20 @@ impl<'a> Target<'a> {
         let others = peers.iter().filter(|it| it.interface != name && is_meant(it));
         self.names.extend(others.map(|it| it.interface.clone()));
         Ok(())
+    }
+
+    /// Puts the tunnels to the site of that name in its place, if there are any.
+    fn take_for_a_site(&mut self, name: &str, peers: &[Peer]) {
+        let is_there = |node: &&str| {
+            let site = self.ask::<String>(&Request::Site { destination: (*node).into() });
+            site.is_ok_and(|it| it.eq_ignore_ascii_case(name))
+        };
+        let mut nodes = BTreeSet::from_iter(peers.iter().filter_map(neighbour));
+        nodes.retain(is_there);
+        if !nodes.is_empty() {
+            let to_site = peers.iter().filter(|it| neighbour(it).is_some_and(|it| nodes.contains(it)));
+            self.names = to_site.map(|it| it.interface.clone()).collect();
+        }
     }
 
     /// Drains or undrains, by a request for each name and its place. Gives the last answer, and each one's ticket.

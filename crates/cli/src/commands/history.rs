@@ -34,6 +34,9 @@ pub struct Args {
     /// Show so many of each node's latest entries
     #[arg(long, value_name = "COUNT", default_value_t = 200)]
     limit: usize,
+    /// Show all that happened and each hop's worst readings, and not only the troubles
+    #[arg(long)]
+    all: bool,
     /// Ask no other node
     #[arg(long)]
     local: bool,
@@ -52,7 +55,8 @@ struct Told {
 }
 
 pub fn history(args: Args) -> anyhow::Result<()> {
-    let Args { destination, tunnel, at, since, until, limit, local, query: Query { json, socket } } = args;
+    let Args { destination, tunnel, at, since, until, limit, all, local, query: Query { json, socket } } =
+        args;
     let now = jiff::ZonedDateTime::now();
     let (since, until) = match time::option("--at", at, &now, None)? {
         Some(at) => (Some(at.checked_sub(BEFORE)?), Some(at.checked_add(AFTER)?)),
@@ -92,6 +96,8 @@ pub fn history(args: Args) -> anyhow::Result<()> {
         .map_or(String::new(), |it| tables::sla(it, now.time_zone()) + "\n\n");
     print(&match &told.journey {
         _ if json => serde_json::to_string(&told)?,
+        Some(journey) if !all => tables::troubles_on_the_way(&told.own, journey, now.time_zone()),
+        None if !all => tables::troubles_here(&told.own, now.time_zone()),
         Some(journey) => figures + &tables::journey(&told.own, journey, now.time_zone()),
         None => figures + &tables::history(&told.own, now.time_zone()),
     })

@@ -91,7 +91,7 @@ pub enum Command {
         #[command(flatten)]
         query: Query,
     },
-    /// Move transit traffic away from this node, or all traffic off one tunnel, if it fits elsewhere
+    /// Move transit traffic away from this node, or all traffic off some of its tunnels, if it fits elsewhere
     Drain {
         #[command(flatten)]
         args: drain::Args,

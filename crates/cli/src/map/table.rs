@@ -5,11 +5,12 @@ use neap_api::map::{FleetMap, Node, NodeState, Trouble, Tunnel};
 use crate::check::list;
 use crate::columns::{estimate, mbit, millis, or_dash, table};
 
-pub(super) const NODE_HEADINGS: [&str; 7] = ["NODE", ">ID", "SITE", ">METRIC", "CONFIG", ">POLICY", "STATE"];
+pub(super) const NODE_HEADINGS: [&str; 8] =
+    ["NODE", ">ID", "SITE", ">METRIC", "VERSION", "CONFIG", ">POLICY", "STATE"];
 pub(super) const TUNNEL_HEADINGS: [&str; 10] =
     ["FROM", "TO", ">DELAY", ">OUT", ">QUEUE", ">LOSS", ">LOAD", ">CAPACITY", ">USED", "STATE"];
 
-pub(super) fn node_row(node: &Node) -> [String; 7] {
+pub(super) fn node_row(node: &Node) -> [String; 8] {
     let state = match node.state {
         NodeState::Up => "up",
         NodeState::Reachable => "reachable",
@@ -37,6 +38,7 @@ pub(super) fn node_row(node: &Node) -> [String; 7] {
         node.id.to_string(),
         node.site.clone(),
         millis(node.metric_ms),
+        or_dash(node.version.clone().or(node.config_version.as_ref().map(|_| "0.4.1".into()))),
         config,
         policy,
         words(notes),

@@ -1,4 +1,4 @@
-//! The history as a table.
+//! The whole history as tables.
 
 use std::collections::BTreeMap;
 
@@ -14,11 +14,11 @@ use crate::history::journey::{Journey, Sighting};
 
 const NOTHING: &str = "Nothing in the history matches.";
 
-fn time(time: Timestamp, zone: &TimeZone) -> String {
+pub(super) fn time(time: Timestamp, zone: &TimeZone) -> String {
     time.to_zoned_datetime(zone.clone()).strftime("%F %T%.1f %Z").to_string()
 }
 
-fn about(entry: &Entry, itself: &str) -> String {
+pub(super) fn about(entry: &Entry, itself: &str) -> String {
     match (&entry.event, &entry.tunnel, entry.node.as_ref().map(|node| &node.name)) {
         (Event::Anycast { prefix, .. }, ..) => prefix.to_string(),
         (_, Some(tunnel), Some(node)) if tunnel != node => format!("tunnel {tunnel} ({node})"),
@@ -28,19 +28,20 @@ fn about(entry: &Entry, itself: &str) -> String {
     }
 }
 
-fn what(entry: &Entry) -> String {
+pub(super) fn what(entry: &Entry) -> String {
     event(&entry.event, entry.node.as_ref().map_or("", |node| &node.name))
+}
+
+pub(super) fn earlier(history: &History) -> Option<String> {
+    let count = Some(history.earlier).filter(|&it| it > 0)?;
+    Some(format!("{count} earlier entries match too; narrow the time, or raise --limit."))
 }
 
 /// Puts the notes on this node's own history around the parts.
 fn framed(history: &History, parts: impl IntoIterator<Item = String>) -> String {
-    let earlier = match history.earlier {
-        0 => None,
-        count => Some(format!("{count} earlier entries match too; narrow the time, or raise --limit.")),
-    };
     let unsaved =
         history.unsaved.as_ref().map(|why| format!("The latest will not outlast a restart: {}", Plain(why)));
-    earlier.into_iter().chain(parts).chain(unsaved).collect::<Vec<_>>().join("\n\n")
+    earlier(history).into_iter().chain(parts).chain(unsaved).collect::<Vec<_>>().join("\n\n")
 }
 
 pub fn history(history: &History, zone: &TimeZone) -> String {
@@ -91,7 +92,7 @@ pub fn journey(own: &History, journey: &Journey, zone: &TimeZone) -> String {
     )
 }
 
-fn way(way: Option<Direction>) -> &'static str {
+pub(super) fn way(way: Option<Direction>) -> &'static str {
     way.map_or("both", |way| if way == Direction::Out { "out" } else { "back" })
 }
 

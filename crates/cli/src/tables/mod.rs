@@ -9,6 +9,7 @@ mod rules;
 mod sealing;
 mod sla;
 mod tenants;
+mod troubles;
 
 use ipnet::IpNet;
 use neap_api::control::{
@@ -22,6 +23,7 @@ use neap_core::{Condition, Standing};
 pub use self::flows::flows;
 pub use self::history::{history, journey};
 pub use self::sla::sla;
+pub use self::troubles::{troubles_here, troubles_on_the_way};
 use crate::columns::{age, estimate, host_delay, joined, mbit, millis, or_dash, table};
 
 fn counter_row((name, total): (String, u64)) -> [String; 3] {

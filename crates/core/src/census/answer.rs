@@ -8,7 +8,7 @@ use crate::wire::{FlowGroup, MAX_HOPS, NodeFacts, Parallel, TunnelFacts, TunnelR
 use crate::{Flow, LinkId, NodeId, Span, Time, Usage};
 
 /// The bytes that a segment has left for tunnels, beside the longest header, site name and versions.
-const TUNNEL_BYTES: usize = 970;
+const TUNNEL_BYTES: usize = 967;
 /// The most groups of flows in one node's answer. The lightest are left out.
 pub(super) const MOST_GROUPS: usize = 8192;
 /// The most tunnels in one node's answer, which is as many as a daemon can be configured with.

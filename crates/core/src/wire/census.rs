@@ -64,6 +64,8 @@ pub struct Versions {
     pub key: Option<[u8; 6]>,
     /// Absent unless it follows a policy.
     pub policy: Option<HeldPolicy>,
+    /// The three numbers of the program's version. Version 0.4.1 does not tell them.
+    pub program: Option<[u8; 3]>,
 }
 
 /// The policy that is in force on a node. Its version is zero if there is none yet.
@@ -86,13 +88,14 @@ impl Versions {
             out.varint(policy.version);
             out.u64(policy.digest);
         }
+        out.extend(self.program.iter().flatten());
     }
 
     fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
         let ([has_key, has_policy, is_stored], config) = (flags(body)?, body.u32()?);
         let key = has_key.then(|| body.array()).transpose()?;
         let policy = || Ok(HeldPolicy { version: body.varint()?, digest: body.u64()?, is_stored });
-        Ok(Self { config, key, policy: has_policy.then(policy).transpose()? })
+        Ok(Self { config, key, policy: has_policy.then(policy).transpose()?, program: body.array().ok() })
     }
 }
 

@@ -403,6 +403,7 @@ impl Dice {
             never_transit: it.flag(),
             host_delay: Span(10) * it.u32().into(),
             versions: it.maybe(|it| neap_core::wire::Versions {
+                program: it.maybe(|_| [0, 255, 1]),
                 config: it.u32(),
                 key: it.maybe(|it| [it.u16() as u8; 6]),
                 policy: it.maybe(|it| neap_core::wire::HeldPolicy {

@@ -44,7 +44,7 @@ impl<'a> Game<'a> {
     }
 
     fn ask(&self, options: &str) -> String {
-        self.world.neap(1, &format!("history {}:9000 {options}", self.address))
+        self.world.neap(1, &format!("history --all {}:9000 {options}", self.address))
     }
 
     fn journey(&self, time: &str) -> Journey {
@@ -135,7 +135,7 @@ fn loss_on_the_way_back_and_not_that_of_a_bystander() {
     let (game, _other) = (Game::start(&world, SERVER), world.spawn(2, "exec ping -q -i 0.004 10.9.0.5"));
     world.firewall(5, "input", "iifname to2 numgen random mod 100 < 8 drop");
     world.until("the bystander's loss is known", || {
-        world.neap(2, "history --tunnel to5").contains("loss from")
+        world.neap(2, "history --all --tunnel to5").contains("loss from")
     });
     world.firewall(2, "input", "iifname to3 numgen random mod 100 < 8 drop");
     game.blames((3, Some("to2")), Some(Back), "loss from", is_loss);
@@ -188,7 +188,7 @@ fn loss_on_a_hop_that_only_a_detour_takes() {
     world.until("flows are on the detour", || world.neap(1, "flows").contains("node2 > node3 > node4"));
     // Flows can leave before the capacity is known, and the history then has only their move and no overload.
     world.until("the overload is over", || {
-        let (peers, told) = (world.peers(1), world.neap(1, "history --tunnel to4"));
+        let (peers, told) = (world.peers(1), world.neap(1, "history --all --tunnel to4"));
         let has_room =
             peers.iter().any(|it| it.interface == "to4" && it.load_mbit < 3.8 && it.queue_ms < 5.0);
         let has_settled = world.status(1).unwrap().uptime_s > 5.0;

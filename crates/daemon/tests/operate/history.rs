@@ -81,11 +81,11 @@ fn a_repair_is_told_with_both_paths_and_outlasts_a_crash_and_a_stop() {
     assert!(!history(&world, 1, "node3").entries.contains(&repair));
     let latest = history(&world, 1, "--since 1h --limit 2");
     assert!(latest.entries.len() == 2 && latest.earlier > 5);
-    let text = world.neap(1, "history");
+    let text = world.neap(1, "history --all");
     for part in ["tunnel to5 (node5)", "down: the tunnel was closed", "from node5 > node4 (by to5, "] {
         assert!(text.contains(part), "{text}");
     }
-    assert!(world.neap(1, "history --until 1h").contains("Nothing in the history"));
+    assert!(world.neap(1, "history --all --until 1h").contains("Nothing in the history"));
     for misspelt in ["history nod4", "history --tunnel nod2"] {
         assert!(world.try_neap(1, misspelt).unwrap_err().contains("`nod"));
     }
@@ -246,7 +246,7 @@ fn every_releases_files_open_whole_and_give_no_all_clear_for_their_time() {
         let told: Value = serde_json::from_str(&world.neap(1, "history --json")).unwrap();
         assert!(lines.iter().all(|line| told["entries"].as_array().unwrap().contains(line)), "{told}");
         let then = lines[0]["time"].as_str().unwrap();
-        let answer = world.neap(1, &format!("history node2 --since {then} --until {then}"));
+        let answer = world.neap(1, &format!("history --all node2 --since {then} --until {then}"));
         assert!(answer.contains("node1 has no readings"), "{answer}");
     }
 }

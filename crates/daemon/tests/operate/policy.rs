@@ -499,7 +499,10 @@ fn the_runbook_for_a_lag_ticket_finds_the_tunnel_and_the_heavy_flow() {
         let _flood = world.iperf3(1, 2, "10.9.0.2", 5201, "-u -b 6M -l 1000 -t 90");
         let says = |command: &str, words: &str| world.neap(1, command).contains(words);
         world.until("the history names the overload", || {
-            says(&format!("history 10.9.0.2 --at {}", jiff::Timestamp::now()), "heaviest: node1 to node2")
+            says(
+                &format!("history --all 10.9.0.2 --at {}", jiff::Timestamp::now()),
+                "heaviest: node1 to node2",
+            )
         });
         for (command, words) in [
             ("why 10.9.0.2:5201", "node2"),

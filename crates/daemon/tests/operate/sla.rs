@@ -76,7 +76,7 @@ fn the_figures_agree_with_a_games_record_through_a_spike_bursts_and_a_cut_and_ou
         assert!((told.unwrap() - seen).abs() <= seen / 20.0, "{seen} ms at {share}: {row:?}");
     }
 
-    assert!(world.neap(1, "history").lines().nth(2).unwrap().starts_with("lon "));
+    assert!(world.neap(1, "history --all").lines().nth(2).unwrap().starts_with("lon "));
     let count =
         format!("neap_sla_delay_seconds_count{{far_site=\"lon\",class=\"games\"}} {}\n", record.len());
     assert!(world.neap(1, "metrics").contains(&count));

@@ -185,8 +185,9 @@ fn a_node_that_has_since_given_up_the_address_is_followed_for_the_time_that_it_k
     world.until("only 4 has it", || !world.neap(1, "why --local 10.9.9.9").contains("node3"));
     assert!(blames_drain(&journey(&world, &time)));
     world.neap(2, "drain to3 --force --wait 0");
-    world
-        .until("2 has recorded that", || world.neap(2, "history --limit 1 --tunnel to3").contains("drained"));
+    world.until("2 has recorded that", || {
+        world.neap(2, "history --all --limit 1 --tunnel to3").contains("drained")
+    });
     world.until("the old way no longer counts", || {
         !blames_drain(&journey(&world, &format!("--since {}", Timestamp::now())))
     });
@@ -203,7 +204,7 @@ fn entries_that_a_failing_disk_and_a_restart_lost_are_a_gap() {
             fs::create_dir_all(world.path(3, "state").join(format!("history-3/{topic}.jsonl"))).unwrap();
         }
     });
-    world.until("the start is saved", || world.neap(3, "history --tunnel to2").contains(" up"));
+    world.until("the start is saved", || world.neap(3, "history --all --tunnel to2").contains(" up"));
     let since = Timestamp::now();
     world.run(2, "ip link set to1 down");
     world.until("3 has lost its route", || world.status(3).unwrap().reachable == 1);

@@ -293,7 +293,18 @@ impl Policies {
         let (version, digest) = self.config.policy.as_ref().map_or((0, 0), |it| (it.version, it.digest));
         let held = HeldPolicy { version, digest, is_stored: self.storing() == Some(&Ok(())) };
         let key = self.config.encryption.key.as_ref().and_then(|key| key.public.0.first_chunk().copied());
-        cx.router.set_versions(Versions { config: self.config.version, key, policy: self.own.map(|_| held) });
+        let numbers = [
+            env!("CARGO_PKG_VERSION_MAJOR"),
+            env!("CARGO_PKG_VERSION_MINOR"),
+            env!("CARGO_PKG_VERSION_PATCH"),
+        ];
+        let program = Some(numbers.map(|it| it.parse().unwrap_or(u8::MAX)));
+        cx.router.set_versions(Versions {
+            config: self.config.version,
+            key,
+            policy: self.own.map(|_| held),
+            program,
+        });
     }
 
     pub fn status(&self, now: Time, peers: &Peers) -> Option<PolicyStatus> {

@@ -164,3 +164,25 @@ fn the_change_log_gets_the_undrain_of_a_tunnel_that_has_been_down_since_the_star
         |change| network[1].change_log.lines().rev().find_map(|line| line.strip_suffix(change)).unwrap();
     assert_eq!(time_of(" undrain 2"), time_of(" up 2"));
 }
+
+#[test]
+fn a_site_stands_for_all_the_tunnels_to_it() {
+    let mut network = Network::new(4, &[(1, 2), (1, 3), (1, 4), (2, 4), (3, 4)]);
+    [2, 3].into_iter().for_each(|node| network.configure(node, "site = 'lon'"));
+    network.start_all();
+    network.run_for(neap_core::Span::secs(10));
+    network.refused(1, "drain lom", "lom");
+    network.neap(1, "drain LON");
+    assert_eq!(drained_tunnels(&network), ["to2", "to3"]);
+    network.neap(1, "undrain lon");
+    assert_eq!(drained_tunnels(&network), [""; 0]);
+}
+
+#[test]
+fn the_map_has_each_nodes_version() {
+    let mut network = Network::running(3, &[(1, 2), (2, 3)]);
+    let job = network.spawn(1, |daemon| neap_cli::map::questions::census(daemon, false).unwrap());
+    let map = network.finish(job);
+    assert_eq!(map.nodes.len(), 3);
+    assert!(map.nodes.iter().all(|it| it.version == Some(network.status(1).version)));
+}
