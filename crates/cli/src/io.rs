@@ -49,7 +49,7 @@ impl Query {
         table: impl Fn(T) -> String,
     ) -> anyhow::Result<()> {
         let timeout = match request {
-            Request::Forget { .. } | Request::Reload | Request::Sla(_) => DISK_TIMEOUT,
+            Request::Forget { .. } | Request::Reload => DISK_TIMEOUT,
             _ => control::DEFAULT_TIMEOUT,
         };
         if self.json {

@@ -3,6 +3,7 @@
 pub mod check;
 pub mod columns;
 mod commands;
+pub mod fleet_sla;
 pub mod history;
 pub mod html;
 pub mod io;

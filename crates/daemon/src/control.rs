@@ -12,7 +12,7 @@ use neap_api::control::Answer;
 use neap_core::Time;
 use neap_history::{Archive, Writer};
 use neap_node::saved::Saved;
-use neap_node::{Asker, ClientId, HistoryQuery, Input, Node, Now, Output, Start};
+use neap_node::{Asker, ClientId, Input, Node, Now, Output, Start};
 use neap_plane::{Plane, Unsent};
 use neap_relay::Director;
 use neap_sys as sys;
@@ -284,12 +284,12 @@ impl ControlThread {
             Output::Readings(host, tunnels) => self.io.history.note_readings(host, tunnels),
             Output::Sla(update) => self.io.history.sla.note(update),
             Output::QueryHistory(query) => {
-                let HistoryQuery { asker, recall, present } = *query;
-                let reply_to = match asker {
-                    Asker::Client(client) => ReplyTo::Client(self.take_client(client)),
-                    Asker::Node(id) => ReplyTo::Node(id),
+                let reply_to = match query.asker {
+                    Some(Asker::Client(client)) => ReplyTo::Client(self.take_client(client)),
+                    Some(Asker::Node(id)) => ReplyTo::Node(id),
+                    None => ReplyTo::Nobody,
                 };
-                self.history_reader.ask(recall, present, reply_to);
+                self.history_reader.ask(query.about, reply_to);
             }
             Output::CheckPolicy(packed) => self.io.kernel.check_policy(packed),
             Output::Exit(handover) => {

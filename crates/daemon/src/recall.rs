@@ -6,23 +6,35 @@ use std::time::Instant;
 use std::{io, thread};
 
 use neap_api::control::Answer;
-use neap_api::control::errand::Recall;
 use neap_core::{ErrandId, MAX_REPLY};
-use neap_history::{Archive, Present};
+use neap_history::Archive;
+use neap_history::sla::Shares;
+use neap_node::HistoryQuestion;
 
 /// The questions that may wait for the thread.
 const MOST_WAITING: usize = 16;
-/// After reading for another node, the thread rests for this many times as long. So no asker can keep a core busy.
+/// After reading for another node, the thread reads nothing for this many times as long. So no asker can keep a core busy.
 const REST_FACTOR: u32 = 3;
 
 /// Where an answer goes.
 pub enum ReplyTo {
     Client(SyncSender<Answer>),
     Node(ErrandId),
+    Nobody,
+}
+
+impl ReplyTo {
+    fn send(self, answer: Answer, to_nodes: &mpsc::Sender<(ErrandId, Answer)>) {
+        match self {
+            Self::Client(client) => drop(client.send(answer)),
+            Self::Node(id) => drop(to_nodes.send((id, answer))),
+            Self::Nobody => {}
+        }
+    }
 }
 
 pub struct HistoryReader {
-    questions: SyncSender<(Recall, Present, ReplyTo)>,
+    questions: SyncSender<(HistoryQuestion, ReplyTo)>,
     answered: mpsc::Sender<(ErrandId, Answer)>,
     /// The answers for other nodes. They wake nobody, and go out with the node's next turn.
     answers: Receiver<(ErrandId, Answer)>,
@@ -34,16 +46,21 @@ impl HistoryReader {
         let (answered, answers) = mpsc::channel();
         let reader = Self { questions, answered: answered.clone(), answers };
         let read = move || {
-            for (recall, present, reply_to) in waiting {
-                let began = Instant::now();
-                match reply_to {
-                    ReplyTo::Client(client) => {
-                        drop(client.send(history.recall(&recall, &present, usize::MAX)))
+            let (mut shares, mut rested) = (Shares::default(), Instant::now());
+            for (question, reply_to) in waiting {
+                if !matches!(&question, HistoryQuestion::Sla(it) if shares.has(&it.question)) {
+                    thread::sleep(rested.saturating_duration_since(Instant::now()));
+                }
+                let (began, is_local) = (Instant::now(), matches!(reply_to, ReplyTo::Client(_)));
+                let answer = match question {
+                    HistoryQuestion::Recall(recall, present) => {
+                        history.recall(&recall, &present, if is_local { usize::MAX } else { MAX_REPLY })
                     }
-                    ReplyTo::Node(id) => {
-                        let _ = answered.send((id, history.recall(&recall, &present, MAX_REPLY)));
-                        thread::sleep(began.elapsed() * REST_FACTOR);
-                    }
+                    HistoryQuestion::Sla(wanted) => shares.part(&history.sla, &wanted),
+                };
+                reply_to.send(answer, &answered);
+                if !is_local {
+                    rested = rested.max(Instant::now() + began.elapsed() * REST_FACTOR);
                 }
             }
         };
@@ -52,17 +69,12 @@ impl HistoryReader {
     }
 
     /// It never waits. A question that finds no room is refused.
-    pub fn ask(&self, recall: Recall, present: Present, reply_to: ReplyTo) {
+    pub fn ask(&self, question: HistoryQuestion, reply_to: ReplyTo) {
         use mpsc::TrySendError::{Disconnected, Full};
-        let Err(Full(question) | Disconnected(question)) =
-            self.questions.try_send((recall, present, reply_to))
-        else {
-            return;
-        };
-        let refusal = Answer::refused("its history has too many readers; try again");
-        match question.2 {
-            ReplyTo::Client(client) => drop(client.send(refusal)),
-            ReplyTo::Node(id) => drop(self.answered.send((id, refusal))),
+        if let Err(Full((_, reply_to)) | Disconnected((_, reply_to))) =
+            self.questions.try_send((question, reply_to))
+        {
+            reply_to.send(Answer::refused("its history has too many readers; try again"), &self.answered);
         }
     }
 

@@ -51,7 +51,7 @@ fn main() {
         std::fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).sum();
     for _ in 0..3 {
         let (began, query) =
-            (Instant::now(), Query { since: Some(at(0)), until: Some(at(MINUTES)), destination: None });
+            (Instant::now(), Query { since: Some(at(0)), until: Some(at(MINUTES)), ..Query::default() });
         let Answer::Sla(sla) = store.answer(&query, |_| unreachable!()) else { panic!("it is refused") };
         println!(
             "{} MB, {} rows, {} minutes lacking, {:.0?}",

@@ -122,11 +122,18 @@ pub enum HostRequest {
     Reached(Vec<(IpAddr, IpAddr)>),
 }
 
-/// A question for [`neap_history::Archive::recall`].
+/// A question that needs the disk.
 pub struct HistoryQuery {
-    pub asker: Asker,
-    pub recall: Recall,
-    pub present: Present,
+    /// There is none if the answer is only to be prepared.
+    pub asker: Option<Asker>,
+    pub about: HistoryQuestion,
+}
+
+pub enum HistoryQuestion {
+    /// For [`neap_history::Archive::recall`].
+    Recall(Recall, Box<Present>),
+    /// For [`neap_history::sla::Shares::part`].
+    Sla(neap_history::sla::Wanted),
 }
 
 /// Who gets an errand's answer.

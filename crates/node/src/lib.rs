@@ -37,7 +37,7 @@ pub mod saved;
 mod sealing;
 mod transmit;
 
-pub use interface::{Asker, ClientId, HistoryQuery, HostRequest, Input, Now, Output, Start};
+pub use interface::{Asker, ClientId, HistoryQuery, HistoryQuestion, HostRequest, Input, Now, Output, Start};
 pub use key_work::{KeyWork, KeyWorkDone};
 pub use node::Node;
 pub use policy::Visits;

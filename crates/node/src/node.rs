@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::drain::{Drains, Wish};
 use crate::finding::Finding;
 use crate::host::HostView;
-use crate::interface::{Asker, ClientId, HistoryQuery, Input, Now, Output, Start};
+use crate::interface::{Asker, ClientId, HistoryQuery, HistoryQuestion, Input, Now, Output, Start};
 use crate::key_work::Done;
 use crate::peers::Peers;
 use crate::policy::Policies;
@@ -696,10 +696,22 @@ impl Node {
             Errand::Recall(recall) => {
                 self.records.read_gauges(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
                 let present = self.view().present(now, &recall.traffic);
+                let about = HistoryQuestion::Recall(recall, present.into());
                 return self
                     .cx
                     .out
-                    .push(Output::QueryHistory(HistoryQuery { asker, recall, present }.into()));
+                    .push(Output::QueryHistory(HistoryQuery { asker: Some(asker), about }.into()));
+            }
+            Errand::Sla { question, bytes } => {
+                let asker = bytes.is_some().then_some(asker);
+                let (site, bytes) =
+                    (self.sla.far_ends.site(&self.cx, self.cx.config.id), bytes.unwrap_or_default());
+                let about = HistoryQuestion::Sla(neap_history::sla::Wanted { site, question, bytes });
+                self.cx.out.push(Output::QueryHistory(HistoryQuery { asker, about }.into()));
+                if asker.is_some() {
+                    return;
+                }
+                Answer::SlaPart(None)
             }
             Errand::Measure { link, up_to_mbit: mbit } | Errand::Rehearse { link, mbit } => {
                 let test =

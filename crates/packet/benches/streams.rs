@@ -33,7 +33,7 @@ fn cost(traffic: &Arc<Traffic>, thread: u8, nodes: u32, is_egress: bool) -> f64 
                 neap_packet::Arrived { ingress: placed.dest, header, packet, fate: Fate::Delivered },
             );
         } else {
-            black_box(recorder.count_departure(now, &placed, packet));
+            black_box(recorder.count_departure(now, &placed, neap_packet::Tenancy::NONE, packet));
         }
         if number % BATCH == 0 {
             recorder.flush();

@@ -109,13 +109,23 @@ pub fn for_each<T: Sync, R: Send>(
     items: &[T],
     work: impl Fn(&T) -> R + Sync,
 ) -> Vec<R> {
+    for_so_many(daemon, AT_ONCE, items, work)
+}
+
+/// The same for up to `at_once` items at a time. A daemon serves 64 clients.
+pub fn for_so_many<T: Sync, R: Send>(
+    daemon: &(impl Daemon + ?Sized),
+    at_once: usize,
+    items: &[T],
+    work: impl Fn(&T) -> R + Sync,
+) -> Vec<R> {
     let next = AtomicUsize::new(0);
     let take = || {
         let index = next.fetch_add(1, Relaxed);
         Some((index, work(items.get(index)?)))
     };
     let results = Mutex::new(Vec::new());
-    daemon.side_by_side(items.len().min(AT_ONCE), &|_| {
+    daemon.side_by_side(items.len().min(at_once), &|_| {
         let done = Vec::from_iter(std::iter::from_fn(take));
         results.lock().expect("no thread panics with the lock").extend(done);
     });

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -25,6 +26,9 @@ pub const UNKNOWN_VNI: u32 = u32::MAX;
 pub enum Errand {
     /// Answered with a [`Recalled`].
     Recall(Recall),
+    /// Answered with the [`Part`](super::fleet_sla::Part) of the node's figures that has these `bytes`. With none it is
+    /// answered with `null` at once, and the node begins to sum them up.
+    Sla { question: super::fleet_sla::Question, bytes: Option<Range<usize>> },
     /// Finds a link's capacity, or that it is at least so much. Answered with a [`Measured`].
     Measure { link: u16, up_to_mbit: f64 },
     /// Loads a link with so much in all for some seconds. Answered with a [`Rehearsed`].

@@ -7,6 +7,7 @@ mod client;
 pub mod connections;
 pub mod errand;
 mod explanation;
+pub mod fleet_sla;
 pub mod flows;
 pub mod found;
 pub mod history;
@@ -30,7 +31,7 @@ use ipnet::IpNet;
 use neap_core::{ByPriority, Priority};
 use serde::{Deserialize, Serialize};
 
-pub use self::client::{DEFAULT_TIMEOUT, Daemon, Error, ask, ask_json, ask_node, for_each};
+pub use self::client::{DEFAULT_TIMEOUT, Daemon, Error, ask, ask_json, ask_node, for_each, for_so_many};
 pub use self::connections::Connections;
 pub use self::explanation::{Alternative, Announcer, Change, Delivery, Explanation, Hop, Path as TracedPath};
 pub use self::request::{Refusal, Request};
@@ -459,6 +460,7 @@ pub enum Answer {
     History(history::History),
     Sla(sla::Sla),
     SlaSeries(Vec<sla::Series>),
+    SlaPart(Option<fleet_sla::Part>),
     Site(String),
     Whereabouts(sla::Whereabouts),
     Map(Arc<Findings>),

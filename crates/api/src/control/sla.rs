@@ -10,11 +10,23 @@ use super::history::Named;
 /// Stands for the sites or classes that had no room of their own.
 pub const OTHER: &str = "(other)";
 
+/// The name under which a site's row is stored. Without a tenant it is the class's, and no name has a control character.
+pub fn row_name(class: &str, tenant: Option<&str>) -> String {
+    tenant.map_or_else(|| class.into(), |tenant| format!("{class}\t{tenant}"))
+}
+
+/// The class and the tenant.
+pub fn split_row_name(name: &str) -> (&str, Option<&str>) {
+    name.split_once('\t').map_or((name, None), |(class, tenant)| (class, Some(tenant)))
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Query {
     /// A site, or a node or an address in one.
     pub destination: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
     /// Without it the span is a day, or as much of one as has passed since the first record.
     pub since: Option<Timestamp>,
     pub until: Option<Timestamp>,
@@ -52,10 +64,13 @@ pub struct Whereabouts {
     pub sites: Vec<(String, Option<Timestamp>)>,
 }
 
-/// One class's packets to one site.
+/// The packets of one class and tenant to one site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Row {
     pub site: String,
+    /// `None` for the packets that belong to no tenant.
+    #[serde(default)]
+    pub tenant: Option<String>,
     pub class: String,
     /// The packets whose fate is known. All figures below are of these.
     pub packets: u64,
@@ -121,6 +136,7 @@ pub enum Reason {
     Refused,
     Undelivered,
     DuplicateId,
+    TenantsMixed,
 }
 
 /// What may be missing from the figures of a minute that is lacking.
@@ -145,9 +161,12 @@ impl Reason {
             Self::Restart | Self::OldVersion => Missing::Fates,
             Self::Unreachable | Self::NoReport | Self::TooLarge => Missing::LikelyLosses,
             Self::Refused => Missing::Packets,
-            Self::Down | Self::HostDrops | Self::TooMany | Self::Undelivered | Self::DuplicateId => {
-                Missing::Anything
-            }
+            Self::Down
+            | Self::HostDrops
+            | Self::TooMany
+            | Self::Undelivered
+            | Self::DuplicateId
+            | Self::TenantsMixed => Missing::Anything,
         }
     }
 
@@ -170,7 +189,8 @@ impl Reason {
             Self::HostDrops => "this host dropped packets before the daemon could read them",
             Self::HostLate => "this host ran late, so some delays are estimates",
             Self::TooLarge => "over 1% of a class's packets had no room for a stamp",
-            Self::TooMany => "there were too many sites and classes to keep apart",
+            Self::TooMany => "there were too many sites, classes and tenants to keep apart",
+            Self::TenantsMixed => "the record is of a version before 0.5.0, which did not keep tenants apart",
         }
     }
 }

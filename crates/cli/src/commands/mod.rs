@@ -75,7 +75,7 @@ pub enum Command {
     },
     /// Show what happened to this node's routes and tunnels, or on the way to a destination and back
     History(history::Args),
-    /// Show the delay, loss and gaps that this node's traffic has met, by far site and class
+    /// Show the delay, loss and gaps that this node's or the fleet's traffic has met, by site, tenant and class
     Sla(sla::Args),
     /// Show every node and tunnel of the fleet, with their present load and loss
     Map(map::Args),

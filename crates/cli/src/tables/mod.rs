@@ -1,6 +1,7 @@
 //! The control socket's answers as aligned tables for people.
 
 mod deliveries;
+mod fleet_sla;
 mod flows;
 mod history;
 mod policy;
@@ -20,6 +21,7 @@ use neap_api::text::{self, Plain};
 use neap_api::units::excess_share;
 use neap_core::{Condition, Standing};
 
+pub use self::fleet_sla::{fleet_sla, sla_csv};
 pub use self::flows::flows;
 pub use self::history::{history, journey};
 pub use self::sla::sla;

@@ -5,7 +5,7 @@ use jiff::tz::TimeZone;
 use neap_api::control::sla::{Lacking, Row, Sla};
 use neap_api::text::Plain;
 
-use crate::columns::{estimate, or_dash, table};
+use crate::columns::{estimate, or_dash, table_of};
 
 const LISTED_LACKING: usize = 20;
 
@@ -32,24 +32,17 @@ fn gap(row: &Row) -> String {
     or_dash(row.longest_gap_ms.map(|ms| format!("{ms:.0} ms")).or_else(|| (row.packets > 0).then(bounds)))
 }
 
-fn figures(rows: &[Row]) -> String {
-    let headings = [
-        "SITE",
-        "CLASS",
-        ">PACKETS",
-        ">P50",
-        ">P99",
-        ">WORST",
-        ">RAW LOSS",
-        ">LOSS",
-        ">LONGEST GAP",
-        ">UNKNOWN",
-        ">LACKING",
-    ];
-    let cells = |row: &Row| {
-        [
-            row.site.clone(),
-            row.class.clone(),
+/// Each row may have the site where it entered. The column of tenants is left out if there are none.
+pub(super) fn figures<'a>(rows: impl Iterator<Item = (Option<&'a str>, &'a Row)> + Clone) -> String {
+    let has_from = rows.clone().any(|it| it.0.is_some());
+    let has_tenants = rows.clone().any(|it| it.1.tenant.is_some());
+    let names = [has_from.then_some("FROM"), Some("SITE"), has_tenants.then_some("TENANT"), Some("CLASS")];
+    let figures =
+        [">PACKETS", ">P50", ">P99", ">WORST", ">RAW LOSS", ">LOSS", ">LONGEST GAP", ">UNKNOWN", ">LACKING"];
+    let cells = |(from, row): (Option<&str>, &Row)| {
+        let tenant = has_tenants.then(|| or_dash(row.tenant.clone()));
+        let names = [from.map(Into::into), Some(row.site.clone()), tenant, Some(row.class.clone())];
+        let figures = [
             row.packets.to_string(),
             estimate(row.p50_ms),
             estimate(row.p99_ms),
@@ -59,9 +52,26 @@ fn figures(rows: &[Row]) -> String {
             gap(row),
             row.unknown_packets.to_string(),
             format!("{} min", row.lacking_minutes),
-        ]
+        ];
+        names.into_iter().flatten().chain(figures).collect()
     };
-    table(headings, rows.iter().map(cells))
+    table_of(&Vec::from_iter(names.into_iter().flatten().chain(figures)), rows.map(cells))
+}
+
+/// Explains the marks in the table of these rows.
+pub(super) fn footnotes<'a>(mut rows: impl Iterator<Item = &'a Row> + Clone) -> impl Iterator<Item = String> {
+    let is_partial = |it: &Row| it.loss.or(it.most_loss).and(it.longest_gap_ms.or(it.most_gap_ms)).is_none();
+    let notes = [
+        (
+            rows.clone().any(|it| it.estimated_within_ms.is_some()),
+            "~ An estimate, which takes the empty path to be as long one way as the other.",
+        ),
+        (
+            rows.any(|it| it.packets > 0 && is_partial(it)),
+            "* Only of what was counted. The lacking minutes may have been much worse.",
+        ),
+    ];
+    notes.into_iter().filter(|it| it.0).map(|it| it.1.into())
 }
 
 pub fn sla(sla: &Sla, zone: &TimeZone) -> String {
@@ -72,12 +82,10 @@ pub fn sla(sla: &Sla, zone: &TimeZone) -> String {
         rows => format!(
             "This node's own traffic, one way, from {}:\n{}",
             span(sla.since, sla.until),
-            figures(rows)
+            figures(rows.iter().map(|it| (None, it)))
         ),
     }];
-    if sla.rows.iter().any(|it| it.estimated_within_ms.is_some()) {
-        lines.push("~ An estimate, which takes the empty path to be as long one way as the other.".into());
-    }
+    lines.extend(footnotes(sla.rows.iter()));
     for Row { site, class, skewed_packets, skew_ms, .. } in sla.rows.iter().filter(|it| it.skewed_packets > 0)
     {
         lines.push(format!(
@@ -91,10 +99,6 @@ pub fn sla(sla: &Sla, zone: &TimeZone) -> String {
         lines.push(format!(
             "{site}: this node's tenants forbade {packets} further packets, which are in no figure."
         ));
-    }
-    let is_partial = |it: &Row| it.loss.or(it.most_loss).and(it.longest_gap_ms.or(it.most_gap_ms)).is_none();
-    if sla.rows.iter().any(|it| it.packets > 0 && is_partial(it)) {
-        lines.push("* Only of what was counted. The lacking minutes may have been much worse.".into());
     }
     if sla.lacking_minutes > 0 {
         lines.push(format!("Minutes that are lacking, wholly or in part: {}.", sla.lacking_minutes));

@@ -87,13 +87,15 @@ impl Errands {
         taken
     }
 
-    /// A reply counts only whole, and with its parts in order.
+    /// A reply counts only whole, and with its parts in order. Otherwise the errand fails with the last part.
     pub fn hear_part(&mut self, id: ErrandId, part: u16, last: bool, bytes: &[u8]) {
         let Some(awaited) = self.awaited.get_mut(&id).filter(|it| !it.whole) else { return };
         awaited.lost_at = Time::NEVER;
         if part == awaited.next_part && awaited.reply.len() + bytes.len() <= MAX_REPLY {
             awaited.reply.extend_from_slice(bytes);
             (awaited.next_part, awaited.whole) = (part.saturating_add(1), last);
+        } else if last {
+            awaited.ends = Time(0);
         }
     }
 

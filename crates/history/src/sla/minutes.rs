@@ -11,3 +11,7 @@ pub(super) fn minute_of(time: Timestamp) -> i64 {
 pub(super) fn hour_of(minute: i64) -> i64 {
     minute.div_euclid(60)
 }
+
+pub(super) fn start_of(minute: i64) -> Timestamp {
+    Timestamp::from_second(minute.saturating_mul(60)).unwrap_or(Timestamp::MIN)
+}

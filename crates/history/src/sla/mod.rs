@@ -1,16 +1,18 @@
-//! Keeps the delay, loss and gaps of this node's traffic for each minute, far site and class, for 35 days.
+//! Keeps the delay, loss and gaps of this node's traffic for each minute, far site, class and tenant, for 35 days.
 //!
 //! The control thread adds to the minutes in memory, the history's thread writes them, and clients' threads read both.
 //! A minute is complete only if its records say that the daemon watched all of it. So whatever is lost on the way to
 //! the disk, or on it, shows as lacking.
 
 mod files;
+mod fleet;
 mod minutes;
 mod query;
 mod recent;
 mod record;
 mod rows;
 mod series;
+mod share;
 #[cfg(test)]
 mod tests;
 mod totals;
@@ -21,17 +23,19 @@ use std::path::PathBuf;
 use std::sync::{Arc, Once};
 
 use jiff::Timestamp;
-use neap_api::control::sla::Series;
+use neap_api::control::sla::{Series, split_row_name};
 use parking_lot::Mutex;
 
 use self::files::Files;
+pub use self::fleet::FleetSum;
 use self::minutes::{hour_of, minute_of};
 use self::recent::Recent;
 pub use self::recent::Update;
 use self::record::{Record, records, sum_minutes};
 use self::series::AllSeries;
+pub use self::share::{Share, Shares, Wanted};
 pub use self::totals::Figures;
-use self::totals::{MOST_ROWS, Totals};
+use self::totals::{MOST_ROWS, Only, Totals};
 
 /// How often the minutes that are under way are written.
 const SAVE_EVERY_S: u64 = 4;
@@ -68,7 +72,9 @@ impl Store {
     pub fn note(&self, update: Update) {
         let (mut series, minute) = (self.series.lock(), minute_of(update.time));
         series.expire(minute);
-        update.figures.iter().for_each(|(_, site, class, figures)| series.add(minute, site, class, figures));
+        for (_, site, row, figures) in &update.figures {
+            series.add(minute, site, split_row_name(row).0, figures);
+        }
         self.recent.lock().note(update);
     }
 
@@ -150,7 +156,13 @@ impl Written {
         }
         for hour in self.changed.extract_if(..present, |_| true) {
             let (bytes, mut totals) = (files::read(&files.minutes(hour))?, Totals::default());
-            sum_minutes(&mut totals, records(&bytes), hour * 60..hour * 60 + 60, None, Timestamp::MAX);
+            sum_minutes(
+                &mut totals,
+                records(&bytes),
+                hour * 60..hour * 60 + 60,
+                &Only::default(),
+                Timestamp::MAX,
+            );
             let summary = Record { minute: hour * 60, id: bytes.len() as u64, watched_us: 0, totals };
             let frame = summary.frame();
             if summary.totals.rows < MOST_ROWS && frame.len() <= MOST_SUMMARY_BYTES {

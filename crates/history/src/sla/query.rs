@@ -9,18 +9,27 @@ use neap_api::control::sla::{Lacking, Query, Sla};
 
 use super::Store;
 use super::files::{self, Reader};
-use super::minutes::{MINUTE_US, hour_of, minute_of};
+use super::minutes::{MINUTE_US, hour_of, minute_of, start_of};
 use super::recent::Recent;
 use super::record::{Record, WATCHED_WITHIN_US, records, sum_minutes};
 use super::rows::{Doubts, lacking_minutes};
-use super::totals::Totals;
+use super::totals::{Only, Totals};
 
 const DAY: i64 = 24 * 60;
 const LONGEST_SPAN: i64 = 400 * DAY;
 const MOST_LACKING: usize = 1000;
 
-fn start_of(minute: i64) -> Timestamp {
-    Timestamp::from_second(minute * 60).unwrap_or(Timestamp::MIN)
+/// What a store has of one span.
+pub(super) struct Gathered {
+    pub totals: Totals,
+    pub minutes: Range<i64>,
+    pub first_recorded: i64,
+    /// The span's last minute, if that has figures.
+    pub last_recorded: Option<i64>,
+    /// These are as in an [`Sla`].
+    pub awaited_since: Option<Timestamp>,
+    pub unsaved: Option<String>,
+    pub unreadable: Vec<String>,
 }
 
 impl Store {
@@ -46,11 +55,12 @@ impl Store {
         }
     }
 
-    pub(super) fn read(
+    /// Sums up the span of the query. Each of the `sites` has the time from which it no longer counts, if there is one.
+    pub(super) fn gather(
         &self,
         query: &Query,
         sites: Option<&[(String, Option<Timestamp>)]>,
-    ) -> Result<Sla, String> {
+    ) -> Result<Gathered, String> {
         self.recover();
         // Memory is read first, since a record leaves it only once it is in a file.
         let mut recent = self.recent.lock().clone();
@@ -75,18 +85,43 @@ impl Store {
             let in_span = all.iter().filter(|(_, until)| until.is_none_or(|it| minute_of(it) >= first));
             BTreeSet::from_iter(in_span.map(|(site, _)| site.as_str()))
         });
-        let totals = self.sum(&mut reader, &recent, minutes.clone(), sites.as_ref());
-
+        let only = Only { sites, tenant: query.tenant.as_deref() };
+        let totals = self.sum(&mut reader, &recent, minutes.clone(), &only);
+        let last = minutes.end - 1;
         let ends_on_a_record =
-            self.sum(&mut Reader::default(), &recent, minutes.end - 1..minutes.end, None).rows > 0;
+            self.sum(&mut Reader::default(), &recent, last..last + 1, &Only::default()).rows > 0;
+        let awaited = recent.awaited.iter().filter(|(site, _)| only.has_site(site));
+        Ok(Gathered {
+            totals,
+            first_recorded,
+            last_recorded: ends_on_a_record.then_some(last),
+            awaited_since: awaited.map(|it| *it.1).min().filter(|&it| it < start_of(minutes.end)),
+            minutes,
+            unsaved: if self.files.is_some() { recent.failure } else { Some("there is no state_dir".into()) },
+            unreadable: reader.failures,
+        })
+    }
+
+    pub(super) fn read(
+        &self,
+        query: &Query,
+        sites: Option<&[(String, Option<Timestamp>)]>,
+    ) -> Result<Sla, String> {
+        let Gathered {
+            mut totals,
+            minutes,
+            first_recorded,
+            last_recorded,
+            awaited_since,
+            unsaved,
+            unreadable,
+        } = self.gather(query, sites)?;
+        if query.tenant.is_none() && !totals.has_tenants() {
+            totals.disregard_tenants();
+        }
         let (mut rows, mut lacking, mut earlier_lacking) = (Vec::new(), Vec::new(), 0);
         for (name, site) in &totals.sites {
-            let doubts = Doubts::new(
-                totals.sites.get(""),
-                site,
-                first_recorded,
-                ends_on_a_record.then_some(minutes.end - 1),
-            );
+            let doubts = Doubts::new(totals.sites.get(""), site, first_recorded, last_recorded);
             rows.extend(site.classes.iter().map(|(class, figures)| doubts.row(name, class, figures)));
             for (&reason, minutes) in &site.lacking {
                 lacking.extend(minutes.spans().into_iter().map(|span| Lacking {
@@ -100,22 +135,18 @@ impl Store {
             }
         }
         let (since, until) = (start_of(minutes.start), start_of(minutes.end));
-        let awaited = recent
-            .awaited
-            .iter()
-            .filter(|(name, _)| sites.as_ref().is_none_or(|it| it.contains(name.as_str())));
         let forbidden = totals.sites.iter().filter(|(_, site)| site.forbidden > 0);
         Ok(Sla {
             since,
             until,
-            awaited_since: awaited.map(|it| *it.1).min().filter(|&it| it < until),
+            awaited_since,
             rows,
             forbidden_packets: forbidden.map(|(name, site)| (name.clone(), site.forbidden)).collect(),
             lacking_minutes: lacking_minutes(totals.sites.values()),
             lacking,
             earlier_lacking,
-            unsaved: if self.files.is_some() { recent.failure } else { Some("there is no state_dir".into()) },
-            unreadable: reader.failures,
+            unsaved,
+            unreadable,
         })
     }
 
@@ -131,13 +162,7 @@ impl Store {
         in_memory.chain(recent.unsaved.iter().map(|it| it.0)).chain(stored).min().unwrap_or(i64::MAX)
     }
 
-    fn sum(
-        &self,
-        reader: &mut Reader,
-        recent: &Recent,
-        minutes: Range<i64>,
-        sites: Option<&BTreeSet<&str>>,
-    ) -> Totals {
+    fn sum(&self, reader: &mut Reader, recent: &Recent, minutes: Range<i64>, only: &Only<'_>) -> Totals {
         let (mut totals, mut unsaved) = (Totals::default(), BTreeMap::<_, Vec<u8>>::new());
         recent
             .unsaved
@@ -157,13 +182,13 @@ impl Store {
                         records(&files::read(&files.summary(hour)).unwrap_or_default()).next()
                     && files::length(&files.minutes(hour)).is_ok_and(|it| it == summary.id)
                 {
-                    totals.merge(summary.totals, sites);
+                    totals.merge(summary.totals, only);
                     continue;
                 }
                 stored = reader.read(&files.minutes(hour));
             }
             let all = records(&stored).chain(records(&unsaved)).chain(open);
-            sum_minutes(&mut totals, all, part, sites, recent.time);
+            sum_minutes(&mut totals, all, part, only, recent.time);
         }
         totals
     }

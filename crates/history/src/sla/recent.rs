@@ -21,7 +21,8 @@ const REPORTED_WITHIN: Span = Span::secs(12);
 /// Its packets count as unknown once the next poll has brought no report either.
 const UNKNOWN_AFTER: Span = Span::secs(16);
 
-/// Figures, after the time when their packets were sent, their far site and their class.
+/// Figures, after the time when their packets were sent, their far site and their
+/// [row's name](neap_api::control::sla::row_name).
 type Dated = (Timestamp, String, String, Figures);
 
 /// What the node has learned since its last update.

@@ -2,7 +2,7 @@
 //!
 //! A file is a row of frames. Each has [`MAGIC`], the length and the CRC-32 of its body, and the body, which is a
 //! [`Record`] in postcard's encoding, deflated. Lists of its rows' possible gaps and busiest minutes, and of its
-//! sites' forbidden packets, may follow it.
+//! sites' forbidden packets, may follow it, and then a byte which says that the rows are by tenant.
 //! A reader skips whatever is no sound frame, so a torn write or a later version's frame costs only its own minute.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +15,7 @@ use neap_api::control::sla::Reason;
 use serde::{Deserialize, Serialize};
 
 use super::minutes::MINUTE_US;
-use super::totals::{Figures, Totals};
+use super::totals::{Figures, Only, Totals};
 
 /// Its last byte is the version. Any change to the fields of a [`Record`] needs a new one.
 const MAGIC: &[u8; 5] = b"NSLA\x01";
@@ -43,7 +43,7 @@ impl Record {
     pub fn frame(&self) -> Vec<u8> {
         let rows = self.totals.sites.values().flat_map(|site| site.classes.values());
         let lists: (Vec<_>, Vec<_>) = rows.map(|it| (it.possible_gap_ms, it.busiest_minute)).unzip();
-        let whole = (self, lists, Vec::from_iter(self.totals.sites.values().map(|it| it.forbidden)));
+        let whole = (self, lists, Vec::from_iter(self.totals.sites.values().map(|it| it.forbidden)), true);
         let body = compress_to_vec(&postcard::to_stdvec(&whole).expect("a record has only plain fields"), 3);
         [&MAGIC[..], &(body.len() as u32).to_le_bytes(), &crc32fast::hash(&body).to_le_bytes(), &body]
             .concat()
@@ -88,8 +88,15 @@ fn parse(bytes: &[u8]) -> Option<(Record, &[u8])> {
         rows.zip(values).for_each(|(row, value)| *field(row) = value);
         lists = further;
     }
-    let forbidden = postcard::from_bytes::<Vec<u64>>(lists).unwrap_or_default();
+    let (forbidden, by_tenant) = postcard::take_from_bytes::<Vec<u64>>(lists).unwrap_or_default();
     record.totals.sites.values_mut().zip(forbidden).for_each(|(site, packets)| site.forbidden = packets);
+    if by_tenant.is_empty() {
+        // Only a summary has watched nothing.
+        let minutes = record.minute..record.minute + if record.watched_us == 0 { 60 } else { 1 };
+        for site in record.totals.sites.values_mut().filter(|it| !it.classes.is_empty()) {
+            site.lacking.entry(Reason::TenantsMixed).or_default().extend(minutes.clone());
+        }
+    }
     Some((record, rest))
 }
 
@@ -107,12 +114,12 @@ pub(super) fn sum_minutes(
     totals: &mut Totals,
     records: impl Iterator<Item = Record>,
     minutes: Range<i64>,
-    sites: Option<&BTreeSet<&str>>,
+    only: &Only<'_>,
     now: Timestamp,
 ) {
     let (mut seen, mut watched) = (BTreeSet::new(), BTreeMap::<_, i64>::new());
     for record in records.filter(|it| minutes.contains(&it.minute) && seen.insert((it.minute, it.id))) {
-        totals.merge(record.totals, sites);
+        totals.merge(record.totals, only);
         *watched.entry(record.minute).or_default() += record.watched_us.cast_signed();
     }
     for minute in minutes {

@@ -1,6 +1,6 @@
 //! Decides which of a row's figures the records prove, and what bounds they set to the others.
 
-use neap_api::control::sla::{Missing, Reason, Row};
+use neap_api::control::sla::{Missing, Reason, Row, split_row_name};
 
 use super::totals::{Figures, Minutes, Site};
 
@@ -51,7 +51,8 @@ impl Doubts {
         doubts
     }
 
-    pub fn row(&self, site: &str, class: &str, figures: &Figures) -> Row {
+    pub fn row(&self, site: &str, row: &str, figures: &Figures) -> Row {
+        let (class, tenant) = split_row_name(row);
         let &Figures { packets, unknown_packets, lost, lost_before_repair, skewed_packets, .. } = figures;
         let (millis, timed_packets) = (|micros: u64| micros as f64 / 1e3, figures.delays.packets());
         let quantile = |share| figures.delays.quantile(share).map(|it| millis(it.0.min(figures.worst_us)));
@@ -69,6 +70,7 @@ impl Doubts {
         let is_bounded = is_telling(lost + unknown_packets);
         Row {
             site: site.into(),
+            tenant: tenant.map(Into::into),
             class: class.into(),
             packets,
             unknown_packets,

@@ -42,7 +42,7 @@ fn open(dir: &Path) -> Store {
 }
 
 fn ask(store: &Store, minutes: Range<i64>) -> Sla {
-    let query = Query { since: Some(at(minutes.start)), until: Some(at(minutes.end)), destination: None };
+    let query = Query { since: Some(at(minutes.start)), until: Some(at(minutes.end)), ..Query::default() };
     store.read(&query, None).unwrap()
 }
 
@@ -181,7 +181,7 @@ fn the_last_releases_files_give_the_figures_that_it_gave() {
     let then: Sla = serde_json::from_slice(&fs::read(released.join("sla.json")).unwrap()).unwrap();
     let store = Store::new(Some(dir.path().into()));
     store.note(Update { time: then.until + jiff::SignedDuration::from_mins(10), ..Update::default() });
-    let query = Query { destination: None, since: Some(then.since), until: Some(then.until) };
+    let query = Query { since: Some(then.since), until: Some(then.until), ..Query::default() };
     let [now, then] = [store.read(&query, None).unwrap(), then].map(|sla| {
         let figures =
             sla.rows.into_iter().map(|it| (it.site, it.class, it.packets, it.lost, it.p99_ms, it.worst_ms));
@@ -247,4 +247,26 @@ fn a_minute_in_which_version_0_4_0_restarted_proves_no_loss() {
     let Sla { rows, lacking, .. } = ask(&store, 7..8);
     assert_eq!((rows[0].packets, lacking[0].reason), (100, Reason::Restart));
     assert_ne!(rows[0].most_loss, Some(0.0));
+}
+
+#[test]
+fn the_last_releases_minutes_are_lacking_for_a_tenant_and_for_nobody_else() {
+    let (dir, released) = (tempfile::tempdir().unwrap(), Path::new("../daemon/tests/released/d18e2f61"));
+    for file in fs::read_dir(released.join("history-1/sla")).unwrap().map(Result::unwrap) {
+        fs::write(dir.path().join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+    }
+    let then: Sla = serde_json::from_slice(&fs::read(released.join("sla.json")).unwrap()).unwrap();
+    let store = Store::new(Some(dir.path().into()));
+    store.note(Update { time: then.until + jiff::SignedDuration::from_mins(10), ..Update::default() });
+    for tenant in [None, Some("acme".into())] {
+        let query = Query { since: Some(then.since), until: Some(then.until), tenant, destination: None };
+        let is_mixed =
+            store.read(&query, None).unwrap().lacking.iter().any(|it| it.reason == Reason::TenantsMixed);
+        let mut fleet = FleetSum::default();
+        fleet.add("node", Share::unpack(&store.share("fra", &query).unwrap().pack()).unwrap());
+        let fleet = fleet.finish(query.tenant.is_some());
+        assert_eq!(fleet.rows.is_empty(), query.tenant.is_some());
+        assert_eq!(fleet.lacking.values().any(|it| it.contains_key(&Reason::TenantsMixed)), is_mixed);
+        assert_eq!(is_mixed, query.tenant.is_some());
+    }
 }

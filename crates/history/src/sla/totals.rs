@@ -4,14 +4,14 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use neap_api::control::sla::{OTHER, Reason};
+use neap_api::control::sla::{OTHER, Reason, split_row_name};
 use neap_core::Histogram;
 use serde::{Deserialize, Serialize};
 
 /// The most pairs of a site and a class that a sum keeps apart.
 pub(super) const MOST_ROWS: usize = 1 << 14;
 
-/// One class's packets to one site. [`Row`](neap_api::control::sla::Row) explains each.
+/// The packets of one class and tenant to one site. [`Row`](neap_api::control::sla::Row) explains each.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Figures {
     pub packets: u64,
@@ -82,6 +82,7 @@ impl Minutes {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Site {
+    /// By [the rows' names](neap_api::control::sla::row_name).
     pub classes: BTreeMap<String, Figures>,
     pub lacking: BTreeMap<Reason, Minutes>,
     /// The packets that the node's tenants forbade, and that are in no class. A frame stores it behind its rows' lists.
@@ -94,6 +95,23 @@ pub(super) struct Totals {
     /// The empty name has what is lacking for all sites.
     pub sites: BTreeMap<String, Site>,
     pub rows: usize,
+}
+
+/// The part of the figures that a query is about.
+#[derive(Default)]
+pub(super) struct Only<'a> {
+    pub sites: Option<BTreeSet<&'a str>>,
+    pub tenant: Option<&'a str>,
+}
+
+impl Only<'_> {
+    pub fn has_site(&self, site: &str) -> bool {
+        site.is_empty() || self.sites.as_ref().is_none_or(|it| it.contains(site))
+    }
+
+    fn has_row(&self, row: &str) -> bool {
+        self.tenant.is_none() || self.tenant == split_row_name(row).1
+    }
 }
 
 /// Allocates a name only when it is new.
@@ -129,15 +147,11 @@ impl Totals {
         }
     }
 
-    /// Adds all of `other`, or what bears on `only` some sites.
-    pub fn merge(&mut self, other: Self, only: Option<&BTreeSet<&str>>) {
-        for (name, site) in other
-            .sites
-            .into_iter()
-            .filter(|(name, _)| name.is_empty() || only.is_none_or(|it| it.contains(name.as_str())))
-        {
-            self.forbid(&name, site.forbidden);
-            for (class, mut figures) in site.classes {
+    pub fn merge(&mut self, other: Self, only: &Only<'_>) {
+        for (name, site) in other.sites.into_iter().filter(|(name, _)| only.has_site(name)) {
+            // Forbidden packets are not counted by tenant.
+            self.forbid(&name, if only.tenant.is_none() { site.forbidden } else { 0 });
+            for (class, mut figures) in site.classes.into_iter().filter(|(row, _)| only.has_row(row)) {
                 if figures.busiest_minute == 0 {
                     figures.busiest_minute = figures.packets + figures.unknown_packets;
                 }
@@ -147,6 +161,22 @@ impl Totals {
                 named(&mut self.sites, &name).lacking.entry(reason).or_default().merge(minutes);
             }
         }
+    }
+
+    /// These minutes are not lacking for the daemon's not having run.
+    pub fn excuse_downtime(&mut self, is_excused: impl Fn(i64) -> bool) {
+        let Some(all) = self.sites.get_mut("") else { return };
+        let down = all.lacking.remove(&Reason::Down).unwrap_or_default();
+        down.iter().filter(|&it| !is_excused(it)).for_each(|minute| self.lack("", Reason::Down, minute));
+    }
+
+    pub fn has_tenants(&self) -> bool {
+        self.sites.values().flat_map(|it| it.classes.keys()).any(|it| split_row_name(it).1.is_some())
+    }
+
+    /// A record that has not kept tenants apart lacks nothing for those who do not tell them apart.
+    pub fn disregard_tenants(&mut self) {
+        self.sites.values_mut().for_each(|it| _ = it.lacking.remove(&Reason::TenantsMixed));
     }
 
     /// Cuts one minute's totals down to its `most` busiest rows, and one for all the rest. The minute is then lacking

@@ -34,14 +34,24 @@ fn share(packets: u64, lost: u64) -> f64 {
 }
 
 impl RecentLosses {
-    pub fn update(&mut self, now: Time, settled: &[(NodeId, Outcome)]) {
+    pub fn update(&mut self, cx: &Context, now: Time, settled: &[(NodeId, Outcome)]) {
         for (dest, it) in settled.iter().filter(|(_, it)| !it.streams.is_empty()) {
             // What this node itself refuses is on no stream, and has nothing to do with a path.
             let sent = it.streams.iter().map(|(_, [sent, ..])| sent).sum::<u32>();
             let lost = it.lost.saturating_sub(it.packets.saturating_sub(sent));
-            let refused = it.streams.iter().map(|(_, [.., refused])| refused).sum::<u32>().min(lost).into();
-            let block = Block { period: it.period.clone(), packets: sent.into(), lost: lost.into(), refused };
-            self.0.entry((*dest, it.class)).or_default().push(block);
+            let refused = it.streams.iter().map(|(_, [.., refused])| refused).sum::<u32>().min(lost);
+            let (class, _) = cx.plane.traffic.blocks.pairings.meaning(it.class);
+            // Each tenant has its own block for the same period.
+            let blocks = self.0.entry((*dest, class)).or_default();
+            let place =
+                blocks.binary_search_by_key(&it.period.start, |it| it.period.start).unwrap_or_else(|place| {
+                    blocks
+                        .insert(place, Block { period: it.period.clone(), packets: 0, lost: 0, refused: 0 });
+                    place
+                });
+            blocks[place].packets += u64::from(sent);
+            blocks[place].lost += u64::from(lost);
+            blocks[place].refused += u64::from(refused);
         }
         self.0.retain(|_, blocks| {
             blocks.retain(|it| now - it.period.end < KEPT_FOR);

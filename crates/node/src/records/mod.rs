@@ -11,6 +11,7 @@ mod observed;
 mod overloads;
 mod recent;
 mod recorder;
+mod row_names;
 mod sla;
 mod tenant_edits;
 mod wayless;

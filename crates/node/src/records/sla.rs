@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use ipnet::IpNet;
 use jiff::{SignedDuration, Timestamp};
-use neap_api::control::sla::{OTHER, Reason};
+use neap_api::control::sla::{OTHER, Reason, row_name, split_row_name};
 use neap_core::{NodeId, Span, StreamId, Time, Uncounted};
 use neap_history::sla::{Figures, Update};
 use neap_packet::blocks::{Outcome, Unknown};
@@ -14,6 +14,7 @@ use super::far_ends::FarEnds;
 use super::late_turns::LateTurns;
 use super::losses::RecentLosses;
 use super::observed::{date, duration};
+use super::row_names::RowNames;
 use super::wayless::Wayless;
 use crate::context::Context;
 use crate::interface::Output;
@@ -52,6 +53,7 @@ pub struct Sla {
     /// For `neap why`, by destination, stream and the class's name.
     pub latest: BTreeMap<(NodeId, StreamId, String), Latest>,
     late_turns: LateTurns,
+    names: RowNames,
     /// Both clocks at the last update.
     updated: (Time, Timestamp),
     /// How long any outage may have lasted by the last update, and by the end of the last run.
@@ -122,6 +124,7 @@ impl Sla {
             wayless: Wayless::default(),
             latest: BTreeMap::new(),
             late_turns: LateTurns::new(now),
+            names: RowNames::default(),
             updated: (now, cx.wall),
             open_gap: Span::ZERO,
             inherited_gap: handover
@@ -170,19 +173,21 @@ impl Sla {
                 it.possible_gap = it.possible_gap.max(silence);
             }
         }
-        self.losses.update(now, &outcomes);
+        self.names.follow(cx, now);
+        self.losses.update(cx, now, &outcomes);
         for (dest, mut outcome) in outcomes {
             let stall = self.late_turns.possible_gap(&outcome);
             outcome.possible_gap = outcome.possible_gap.max(stall.unwrap_or_default());
-            let (sent, site, class, figures) = self.label(cx, now, dest, &outcome);
-            self.note_latest(now, (dest, &class), &outcome);
+            let (sent, site, row, figures) = self.label(cx, now, dest, &outcome);
+            self.note_latest(now, (dest, split_row_name(&row).0), &outcome);
             update.lacking.extend(
                 reasons(&outcome)
                     .chain(stall.map(|_| Reason::HostLate))
+                    .chain((row == OTHER).then_some(Reason::TooMany))
                     .chain(cx.has_duplicate(dest).then_some(Reason::DuplicateId))
                     .map(|reason| (sent, Some(site.clone()), reason)),
             );
-            update.figures.push((sent, site, class, figures));
+            update.figures.push((sent, site, row, figures));
         }
         let forbidden = cx.plane.traffic.blocks.take_forbidden().into_iter();
         update.forbidden = forbidden.map(|(dest, packets)| (self.far_ends.site(cx, dest), packets)).collect();
@@ -228,10 +233,11 @@ impl Sla {
         dest: NodeId,
         outcome: &Outcome,
     ) -> (Timestamp, String, String, Figures) {
-        let class = cx.plane.traffic.classes.name_by_number(outcome.class).unwrap_or_else(|| OTHER.into());
-        let site = self.far_ends.note_traffic(cx, now, dest, &class);
+        let (class, tenant) = self.names.of(cx, outcome.class);
+        let row = row_name(&class, tenant);
+        let site = self.far_ends.note_traffic(cx, now, dest, &row);
         let sent = date(cx, now, outcome.period.start + (outcome.period.end - outcome.period.start) / 2);
-        (sent, site, class, figures(outcome))
+        (sent, site, row, figures(outcome))
     }
 
     /// How long an outage of this length that `ended` then may have been, with its part in the last run.

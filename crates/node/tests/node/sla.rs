@@ -1,5 +1,6 @@
 //! The figures of `neap sla`, beside what a game's two ends saw for themselves.
 
+mod fleet;
 mod flows;
 mod forbidden;
 pub mod probes;
@@ -65,7 +66,9 @@ fn unsynchronise(network: &mut Network) {
 fn ask(network: &Network, destination: &str) -> Sla {
     let since = Some(jiff::Timestamp::from_second(1_800_001_020).unwrap());
     let site_of = |it: &str| network[1].read(network.now, &Request::Whereabouts { destination: it.into() });
-    match network[1].sla.answer(&Query { destination: Some(destination.into()), since, until: None }, site_of)
+    match network[1]
+        .sla
+        .answer(&Query { destination: Some(destination.into()), since, ..Query::default() }, site_of)
     {
         Answer::Sla(sla) => sla,
         other => panic!("{}", serde_json::to_string(&other).unwrap()),

@@ -12,7 +12,7 @@ use super::flow_gaps::FlowGaps;
 use super::gaps::{Gaps, SLOWEST, STEADY};
 use super::lanes::SentLanes;
 use super::probes::Probes;
-use super::table::{ByStream, MAY_EXPIRE, class_of};
+use super::table::{ByStream, MAY_EXPIRE};
 
 /// A packet that has not arrived this long after the end of its block is lost.
 pub(super) const LOST_AFTER: Span = Span::secs(4);
@@ -48,7 +48,7 @@ pub enum Unknown {
 /// What became of a block.
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
-    /// The number of the class in a stamp.
+    /// The number in its stamps, which has [a meaning](super::Pairings::meaning).
     pub class: u16,
     pub period: Range<Time>,
     /// The packets whose fate is known, and those of them that were not delivered.
@@ -235,7 +235,7 @@ impl Block {
     /// What is left of the block if the daemon ends before it is settled.
     pub fn if_given_up(&self, class: u16, possible_gap: Span) -> Outcome {
         let unknown = Some((self.stamped.total() + self.dropped, Unknown::NoReport));
-        let (class, period) = (class_of(class), self.period.from..self.period.until);
+        let (class, period) = (class & !MAY_EXPIRE, self.period.from..self.period.until);
         Outcome { class, period, unknown, possible_gap, ..Outcome::default() }
     }
 
@@ -243,7 +243,7 @@ impl Block {
     pub fn take_dropped(&mut self, class: u16) -> Outcome {
         let (lost, period) = (std::mem::take(&mut self.dropped), self.period.from..self.period.until);
         Outcome {
-            class: class_of(class),
+            class: class & !MAY_EXPIRE,
             period,
             packets: lost,
             lost,

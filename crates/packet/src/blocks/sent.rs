@@ -17,7 +17,7 @@ use super::table::{Key, MAY_EXPIRE, Table};
 /// By this long after its end, every forwarding thread has counted its part of a block.
 const COUNTED_WITHIN: Span = Span::millis(50);
 /// A block without a report is given up after this long.
-const AWAITED_FOR: Span = Span::secs(60);
+pub(super) const AWAITED_FOR: Span = Span::secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Departure {

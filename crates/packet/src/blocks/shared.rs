@@ -9,12 +9,14 @@ use parking_lot::{Mutex, RwLock};
 
 use super::arrived::ArrivedBlocks;
 use super::clock::BlockClock;
+use super::pairings::Pairings;
 use super::sent::SentBlocks;
 use crate::prefix_map::PrefixMap;
 
 #[derive(Default)]
 pub struct Blocks {
     pub clock: BlockClock,
+    pub pairings: Pairings,
     pub sent: SentBlocks,
     pub arrived: ArrivedBlocks,
     lost_nodes: RwLock<PrefixMap<NodeId>>,

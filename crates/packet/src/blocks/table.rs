@@ -9,28 +9,21 @@ use neap_core::{NodeId, StreamCount, StreamId};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
-use crate::class::ClassId;
-
 /// The most entries and blocks together that a table holds.
 const MOST: usize = 1 << 16;
 const SHARDS: usize = 32;
 
-/// The far node, and the ingress's number for the class.
+/// The far node, and the ingress's [number](super::Pairings) for the class and the tenant.
 pub(super) type Key = (NodeId, u16);
 
 /// A class's packets with a low TTL have blocks of their own, under its number with this bit set.
 pub(super) const MAY_EXPIRE: u16 = 1 << 15;
-/// The classes from this number on share it.
-const LAST_CLASS: u16 = MAY_EXPIRE - 1;
+/// The classes and tenants that have no number of their own share this one.
+pub(super) const SHARED_NUMBER: u16 = MAY_EXPIRE - 1;
 
 #[inline]
-pub(crate) fn key(dest: NodeId, class: ClassId, may_expire: bool) -> Key {
-    (dest, class.number().min(LAST_CLASS) | if may_expire { MAY_EXPIRE } else { 0 })
-}
-
-/// The number of a key's class, which is `u16::MAX` if several share the key.
-pub(super) fn class_of(number: u16) -> u16 {
-    Some(number & !MAY_EXPIRE).filter(|&it| it < LAST_CLASS).unwrap_or(u16::MAX)
+pub(crate) fn key(dest: NodeId, number: u16, may_expire: bool) -> Key {
+    (dest, number | if may_expire { MAY_EXPIRE } else { 0 })
 }
 
 /// Each lock has a cache line to itself.

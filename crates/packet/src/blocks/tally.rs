@@ -4,6 +4,7 @@ use neap_core::{BlockId, FlowId, NodeId, Span, Time};
 
 use super::arrived::{Arrival, Arrivals};
 use super::clock::{DATED_WITHIN, tick};
+use super::pairings::KnownPairings;
 use super::probes::Probe;
 use super::sent::{Departure, Departures};
 use super::shared::Blocks;
@@ -35,6 +36,7 @@ pub(crate) struct Tally {
     stripped: Vec<(NodeId, Time)>,
     /// The destination of each packet that the tenants forbade.
     pub forbidden: Vec<NodeId>,
+    pub pairings: KnownPairings,
 }
 
 impl Tally {

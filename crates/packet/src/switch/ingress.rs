@@ -79,7 +79,7 @@ impl Switch {
         if let (Slots::Empty(room @ 1..), Some(hops)) = (&mut hop.slots, self.recorder.hops_to(dest)) {
             *room = hops.get().into();
         }
-        let (path, stamp) = self.recorder.count_departure(now, &placed, &inner);
+        let (path, stamp) = self.recorder.count_departure(now, &placed, tenancy, &inner);
         let mut room = [0; Stamp::SIZE];
         let mut options = stamp.map_or(Options::NONE, |stamp| stamp.write(&mut room));
         if let Some(all) = &mut protection {

@@ -78,7 +78,7 @@ impl Checker {
         self.check_quote(tenants, packet).ok()?;
         match self.rules.check(packet) {
             Ok(tenant) => Some(self.rules.tenancy(tenant)),
-            Err(denial) => tenants.used_to_allow(packet).then(|| self.rules.tenancy(Some(denial.tenant()))),
+            Err(_) => tenants.former_owner(packet),
         }
     }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use neap_core::Count;
 use parking_lot::{Mutex, RwLock};
 
-use super::definition::Tenant;
+use super::definition::{Tenancy, Tenant};
 use super::regions::Regions;
 use super::rules::TenantRules;
 use super::seen::Seen;
@@ -88,8 +88,10 @@ impl Tenants {
         *self.former.write() = former;
     }
 
-    pub(crate) fn used_to_allow(&self, packet: &IpPacket<'_>) -> bool {
-        self.former.read().iter().any(|it| it.check(packet).is_ok())
+    /// Whose the packet was by former tenants that allowed it. That has only its key, as it may be gone.
+    pub(super) fn former_owner(&self, packet: &IpPacket<'_>) -> Option<Tenancy> {
+        let key = self.former.read().iter().find_map(|it| Some(it.tenancy(it.check(packet).ok()?).key))?;
+        Some(Tenancy { key, ..Tenancy::NONE })
     }
 
     #[inline]

@@ -15,6 +15,7 @@ use crate::header::Header;
 use crate::icmp;
 use crate::ip::IpPacket;
 use crate::options::Stamp;
+use crate::tenant::Tenancy;
 use crate::view::View;
 
 /// A packet with a lower TTL may be meant to expire on the way, as those of `traceroute` are. Its loss says nothing.
@@ -73,6 +74,7 @@ impl Recorder {
         &mut self,
         now: Time,
         placed: &Placement<'_>,
+        tenancy: Tenancy,
         packet: &IpPacket<'_>,
     ) -> (PathLabel, Option<Stamp>) {
         let may_expire = packet.ttl() < LEAST_TTL;
@@ -83,7 +85,8 @@ impl Recorder {
         } else if !self.sent.count(now, (placed.dest, id), packet) {
             return (id.path, None);
         }
-        let key = blocks::key(placed.dest, placed.class, may_expire);
+        let number = self.blocks.pairings.number(&self.traffic.blocks.pairings, now, (tenancy, placed.class));
+        let key = blocks::key(placed.dest, number, may_expire);
         (
             id.path,
             Some(self.blocks.depart(
@@ -107,11 +110,12 @@ impl Recorder {
             .and_then(|_| self.traffic.connections.peek(self.traffic.connection_key(packet)));
         let dest = connection.or_else(|| view.prefixes.lookup(address)).or_else(|| blocks.lost_node(address));
         let Some(dest) = dest else { return };
-        let Some((_, class)) = self.identify(packet) else {
+        let Some(whose) = self.identify(packet) else {
             return self.blocks.forbidden.push(dest);
         };
         let flow = flow_of(&self.traffic.fragments, &Dissection::of(packet));
-        let key = blocks::key(dest, class, false);
+        let key =
+            blocks::key(dest, self.blocks.pairings.number(&self.traffic.blocks.pairings, now, whose), false);
         self.blocks.depart(&self.traffic.blocks, now, key, Departure::Dropped, (flow, packet));
     }
 

@@ -127,6 +127,7 @@ pub struct Machine {
     pub key_work_count: usize,
     pub clock: HostClock,
     pub sla: neap_history::sla::Store,
+    shares: neap_history::sla::Shares,
     /// With this, each daemon finds only the figures that the last one has written there.
     pub sla_dir: Option<tempfile::TempDir>,
     /// All of the daemon's threads stand still.
@@ -168,6 +169,7 @@ impl Machine {
             key_work_count: 0,
             clock: HostClock::default(),
             sla: neap_history::sla::Store::new(None),
+            shares: Default::default(),
             sla_dir: None,
             is_stalled: false,
             long_turn: Time(0)..Time(0),
@@ -435,6 +437,15 @@ impl Machine {
                 Output::Sla(update) => {
                     self.sla.note(update);
                     self.sla.save(false);
+                }
+                Output::QueryHistory(query) => {
+                    let neap_node::HistoryQuestion::Sla(wanted) = query.about else { continue };
+                    let answer = self.shares.part(&self.sla, &wanted);
+                    match query.asker {
+                        Some(neap_node::Asker::Client(client)) => _ = self.answers.insert(client, answer),
+                        Some(neap_node::Asker::Node(id)) => self.give(now, Input::HistoryAnswer(id, answer)),
+                        None => {}
+                    }
                 }
                 Output::Save => self.disk.save(now.time),
                 Output::Change(time, line) => {

@@ -1,0 +1,143 @@
+//! Fetches every node's share of the figures for `neap sla --fleet`.
+//!
+//! All nodes are first told to sum their shares up, so that they read their disks at the same time. Then each share is
+//! fetched in parts. Only a few parts are ever under way, so the nodes' own messages find room beside them.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use neap_api::control::errand::{Errand, UNKNOWN};
+use neap_api::control::fleet_sla::{FleetSla, Part, Question};
+use neap_api::control::policy::Packed;
+use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Status, sla};
+use neap_api::map::{FleetMap, NodeState};
+use neap_config::policy::Policy;
+use neap_history::sla::{FleetSum, Share};
+
+const AT_ONCE: usize = 48;
+/// A reply is lost with any of its datagrams, so each failure halves the size of the parts.
+const PART_SIZES: [usize; 5] = [11_000, 5_500, 2_750, 1_400, 700];
+/// A part that has not come after this long is asked for again, and each further try waits as much longer.
+const FIRST_WAIT: Duration = Duration::from_secs(2);
+/// No sound node's share is larger.
+const MOST_BYTES: usize = 16 << 20;
+
+struct Node {
+    id: u16,
+    name: String,
+    is_reachable: bool,
+}
+
+/// The nodes that the daemon knows or remembers, and those of the policy that it has never heard.
+fn nodes(daemon: &dyn Daemon) -> anyhow::Result<Vec<Node>> {
+    let map: FleetMap = control::ask(daemon, &Request::Map { local: true, flows: false }, DEFAULT_TIMEOUT)?;
+    let reachable = map.nodes.iter().filter(|it| it.state != NodeState::Unreachable);
+    let mut nodes = BTreeMap::from_iter(
+        reachable.map(|it| (it.id, Node { id: it.id, name: it.name.clone(), is_reachable: true })),
+    );
+    let mut add = |id, name| _ = nodes.entry(id).or_insert(Node { id, name, is_reachable: false });
+    if let Some(Packed(packed)) = control::ask(daemon, &Request::Policy, DEFAULT_TIMEOUT)? {
+        let policy =
+            Policy::unpack(&packed).map_err(|why| anyhow!("cannot read the policy in force: {why}"))?;
+        policy.nodes.into_iter().for_each(|(id, it)| add(id.0, it.name));
+    }
+    let known: Vec<u16> = control::ask_node(daemon, None, Errand::Known)?;
+    for id in known.into_iter().filter(|id| map.nodes.iter().all(|it| it.id != *id)) {
+        add(id, whereabouts(daemon, id).and_then(|it| it.node).map_or_else(|| map.name(id), |it| it.name));
+    }
+    map.nodes.iter().for_each(|it| add(it.id, it.name.clone()));
+    Ok(nodes.into_values().collect())
+}
+
+fn whereabouts(daemon: &dyn Daemon, node: u16) -> Option<sla::Whereabouts> {
+    control::ask(daemon, &Request::Whereabouts { destination: node.to_string() }, DEFAULT_TIMEOUT).ok()
+}
+
+/// The site that the node's record gives, if the daemon has that. The map may only guess one from a name.
+fn site_of(daemon: &dyn Daemon, node: u16) -> Option<String> {
+    control::ask(daemon, &Request::Site { destination: node.to_string() }, DEFAULT_TIMEOUT).ok()
+}
+
+/// Asks one node for the whole of its answer.
+fn fetch(daemon: &dyn Daemon, node: u16, question: &Question) -> Result<Vec<u8>, String> {
+    let (mut whole, mut size, mut failures) = (Vec::new(), 0, 0);
+    loop {
+        let bytes = Some(whole.len()..whole.len() + PART_SIZES[size]);
+        let request =
+            Request::Errand { node: Some(node), errand: Errand::Sla { question: question.clone(), bytes } };
+        match control::ask(daemon, &request, FIRST_WAIT * (failures + 1)) {
+            Ok(Part { bytes: Packed(bytes), length }) => {
+                let is_stuck = bytes.is_empty() || length > MOST_BYTES;
+                whole.extend(bytes);
+                if whole.len() >= length || is_stuck {
+                    return Ok(whole);
+                }
+                failures = 0;
+            }
+            Err(Error::Refused(why)) if why == UNKNOWN => return Err("it runs a version before 0.5.0".into()),
+            Err(error) if failures as usize + 1 == PART_SIZES.len() => {
+                return Err(if let Error::Refused(why) = error {
+                    why
+                } else {
+                    "it did not answer in time".into()
+                });
+            }
+            Err(_) => (size, failures) = ((size + 1).min(PART_SIZES.len() - 1), failures + 1),
+        }
+    }
+}
+
+/// `progress` is told how many nodes are done, and how many there are.
+pub fn gather(
+    daemon: &dyn Daemon,
+    query: &sla::Query,
+    progress: &(dyn Fn(usize, usize) + Sync),
+) -> anyhow::Result<FleetSla> {
+    let status: Status = control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?;
+    let (nodes, question) = (nodes(daemon)?, Question { number: getrandom::u32()?, query: query.clone() });
+    control::for_so_many(daemon, AT_ONCE, &nodes, |node| {
+        let errand = Errand::Sla { question: question.clone(), bytes: None };
+        progress(0, nodes.len());
+        // A node that misses this sums its share up when that is fetched.
+        _ = node
+            .is_reachable
+            .then(|| daemon.exchange(&Request::Errand { node: Some(node.id), errand }, FIRST_WAIT));
+    });
+    // What this node refuses, such as a span in the future, is the question's fault.
+    let errand = Errand::Sla { question: question.clone(), bytes: Some(0..0) };
+    control::ask_node::<Part>(daemon, None, errand)?;
+
+    let (sum, done) = (Mutex::new(FleetSum::default()), AtomicUsize::new(0));
+    control::for_so_many(daemon, AT_ONCE, &nodes, |Node { id, name, is_reachable }| {
+        let bytes =
+            if *is_reachable { fetch(daemon, *id, &question) } else { Err("it is unreachable".into()) };
+        let share = bytes.and_then(|it| Share::unpack(&it).ok_or("its answer cannot be read".into()));
+        let site = share.is_err().then(|| site_of(daemon, *id)).flatten();
+        let mut sum = sum.lock().expect("no thread panics with the lock");
+        match share {
+            Ok(share) => sum.add(name, share),
+            Err(why) => sum.add_unheard(name, site.as_deref(), why),
+        }
+        progress(done.fetch_add(1, Relaxed) + 1, nodes.len());
+    });
+    let report = sum.into_inner().expect("no thread panics with the lock").finish(query.tenant.is_some());
+    check_tenant(query, &status, report.rows.is_empty() && report.unheard.is_empty())?;
+    Ok(report)
+}
+
+/// A misspelt name must not pass for a quiet month.
+pub fn check_tenant(query: &sla::Query, status: &Status, found_nothing: bool) -> anyhow::Result<()> {
+    match &query.tenant {
+        Some(name) if found_nothing && status.tenants.listed.iter().all(|it| it.name != *name) => {
+            Err(anyhow!(
+                "no tenant is called `{}`, and no record of that time has one",
+                neap_api::text::Plain(name)
+            ))
+        }
+        _ => Ok(()),
+    }
+}
