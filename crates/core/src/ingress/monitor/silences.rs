@@ -47,7 +47,7 @@ pub(super) struct Missed {
 pub(super) struct Silence {
     /// When the poll left that first showed it.
     pub seen: Time,
-    first: Time,
+    pub first: Time,
     pub last: Time,
     tries: u32,
     usual_loss: f64,

@@ -127,6 +127,14 @@ impl Stream {
         sum(|interval| interval.lost) / sum(|interval| interval.sent).max(1.0)
     }
 
+    /// The share that was lost in the intervals that have ended since. A late poll hides loss from one interval and adds
+    /// it to the next, which evens out in their sum.
+    pub fn loss_since(&self, time: Time) -> f64 {
+        let later = self.intervals.iter().take_while(|interval| interval.until > time);
+        let sum = |part: fn(&Interval) -> f64| later.clone().map(part).sum::<f64>();
+        sum(|interval| interval.shortfall) / sum(|interval| interval.sent).max(1.0)
+    }
+
     /// A burst can pass a poll or be passed by it, so two readings must agree at each end of a half.
     pub fn loss(&self) -> StreamLoss {
         let share = |from: usize, to: usize| {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::chance::{FEW_PACKETS, is_beyond_chance};
-use super::silences::{Missed, PolledFlow, Silences};
+use super::silences::{Missed, PolledFlow, Silence, Silences};
 use super::stream::{Interval, Reading, Stream, StreamLoss};
 use super::trace::Traces;
 use crate::ingress::context::turn;
@@ -338,9 +338,12 @@ impl Watch {
             .streams_on(id)
             .filter_map(|(_, stream)| stream.latest().filter(|latest| latest.until > since));
         let present = latest.map(|latest| latest.lost / latest.sent.max(1.0)).fold(by_load, f64::max);
-        let has_dark_flows = silences
-            .clone()
-            .any(|((_, kind), silence)| silence.is_dark(if kind.is_service() { present } else { by_load }));
+        let beside = |silence: &Silence| {
+            self.streams_on(id).map(|(_, stream)| stream.loss_since(silence.first)).fold(present, f64::max)
+        };
+        let has_dark_flows = silences.clone().any(|((_, kind), silence)| {
+            silence.is_dark(if kind.is_service() { beside(silence) } else { by_load })
+        });
         // Dark flows show that the fault has lasted, and their leaving would wipe the evidence against their stream.
         let is_dark = |(priority, streak): &(Priority, Interval)| {
             let is_unexplained = match traces.loss_by_load(*priority) {
