@@ -117,6 +117,13 @@ impl Filler<'_> {
 
     #[inline]
     fn ingress(&mut self, packet: &mut [u8], switch: &mut Switch) -> Fate {
+        // A packet that the tenants refuse counts against its destination, which a new run may not know yet.
+        if self.snapshot.awaited.own
+            && !self.plane.traffic.tenants.is_empty()
+            && self.node_for(packet, switch).is_none()
+        {
+            return Fate::NoRoute;
+        }
         let held = &self.snapshot.awaited.held;
         if !held.is_empty() && self.node_for(packet, switch).is_some_and(|node| held.contains(&node)) {
             return Fate::NoRoute;

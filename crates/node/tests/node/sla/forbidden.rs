@@ -96,11 +96,11 @@ fn traffic_that_an_edit_cuts_off_is_lost_through_restarts_and_so_is_that_of_new_
     );
 }
 
-/// Each packet of the game that did not arrive is told of, as lost or else as forbidden.
+/// Each packet of the games that did not arrive is told of, as lost or else as forbidden.
 #[track_caller]
-fn assert_all_are_told(network: &mut Network, game: StreamId) {
-    let (row, _) = finish(network, game);
-    let (sla, lost) = (ask(network, "node3"), lost(network, game));
+fn assert_all_are_told(network: &mut Network, games: &[StreamId]) {
+    let (row, _) = finish(network, games[0]);
+    let (sla, lost) = (ask(network, "node3"), games.iter().map(|&it| lost(network, it)).sum::<u64>());
     let forbidden = sla.forbidden_packets.get("lon").copied().unwrap_or(0);
     assert!((row.lost..=row.lost + row.unknown_packets).contains(&(lost - forbidden)), "{lost}: {sla:?}");
     let text = neap_cli::tables::sla(&sla, &jiff::tz::TimeZone::UTC);
@@ -114,7 +114,7 @@ fn after_an_hour_it_is_told_as_forbidden() {
     network.reload(1);
     network[game].every = Span::secs(1);
     network.run_for(Span::secs(3800));
-    assert_all_are_told(&mut network, game);
+    assert_all_are_told(&mut network, &[game]);
 }
 
 #[test]
@@ -126,9 +126,9 @@ fn so_it_is_at_once_if_the_state_does_not_have_the_former_tenants() {
     network.configure(1, OTHER_TENANT[1]);
     network.start(1);
     network.run_for(Span::secs(10));
-    let game = network.stream_to(1, 3, "10.5.0.1");
+    let later = network.stream_to(1, 3, "10.5.0.1");
     network.run_for(Span::secs(20));
     network.restart(1);
     network.run_for(Span::secs(5));
-    assert_all_are_told(&mut network, game);
+    assert_all_are_told(&mut network, &[later, game]);
 }
