@@ -23,10 +23,14 @@ fn main() {
     };
     compile(&["../header/src/lib.rs", "--crate-name=neap_header", "--crate-type=rlib"]);
     let header = format!("--extern=neap_header={out}/libneap_header.rlib");
-    let whole = ["--crate-type=staticlib", "-Clto=fat", "--emit=llvm-ir"];
-    compile(&[&["../bpf/src/lib.rs", "--crate-name=program", "--cfg=bpf", &header][..], &whole].concat());
-    let ir: String = fs::read_to_string(format!("{out}/program.ll")).unwrap().lines().map(for_bpf).collect();
-    emit(&llvm_of(&rustc), &ir, &format!("{out}/program.o"));
+    let whole =
+        ["../bpf/src/lib.rs", "--cfg=bpf", &header, "--crate-type=staticlib", "-Clto=fat", "--emit=llvm-ir"];
+    for hook in ["tc", "xdp"] {
+        compile(&[&whole[..], &[&format!("--crate-name={hook}"), &format!("--cfg={hook}")]].concat());
+        let ir: String =
+            fs::read_to_string(format!("{out}/{hook}.ll")).unwrap().lines().map(for_bpf).collect();
+        emit(&llvm_of(&rustc), &ir, &format!("{out}/{hook}.o"));
+    }
 }
 
 fn output(command: &mut Command) -> String {

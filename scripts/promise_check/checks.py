@@ -123,10 +123,15 @@ def nothing_leaks(record: Record) -> Findings:
 
 
 def both_back_ends(record: Record) -> Findings:
-    """The nodes with `xdp` use the fast path"""
+    """The nodes with `xdp` use the fast path, or say that it needs a fleet that seals"""
     for node, mode in w.XDP.items():
         status = record.operator["xdp"][node] or {}
-        yield bool(status.get("sending") and (mode == "send" or status.get("receiving"))), f"{node}: {status}"
+        if mode == "send":
+            yield not status, f"{node}: {status}"
+        elif record.operator["seals"]:
+            yield bool(status.get("sending") and status.get("receiving")), f"{node}: {status}"
+        else:
+            yield "seals" in "".join(status.get("problems", [])), f"{node}: {status}"
 
 
 def daemons_last(record: Record) -> Findings:

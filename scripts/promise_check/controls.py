@@ -55,7 +55,7 @@ CONTROLS: dict[Callable[[Record], checks.Findings], Forgery] = {
     checks.policy_spreads: lambda record: record.operator["applied"][2]["confirmed"].append("d3"),
     checks.revocation: deliver_last("stolen"),
     checks.nothing_leaks: lambda record: record.wire["leaks"].append("forged"),
-    checks.both_back_ends: lambda record: record.operator["xdp"]["c1"].update(receiving=0),
+    checks.both_back_ends: lambda record: record.operator["xdp"]["c1"].update(receiving=0, problems=[]),
     checks.daemons_last: lambda record: record.operator["mishaps"].append("forged"),
     checks.sla_counts: overstate("lost", 1),
     checks.sla_times: overstate("p50_ms", 4),

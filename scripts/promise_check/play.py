@@ -146,6 +146,7 @@ def play(fleet: Fleet, witness_program: str, seed: int) -> None:
     for watcher in witnesses:
         watcher.wait(20)
     answers = {"applied": applied, "xdp": xdp, "sla": sla, "mishaps": fleet.mishaps, "starved": fleet.starved}
-    store("operator", {"seed": seed, "zero": zero, "upgraded": upgraded, "faults": faults, **answers})
+    setting = {"seed": seed, "zero": zero, "seals": fleet.seals}
+    store("operator", {**setting, "upgraded": upgraded, "faults": faults, **answers})
     store("witness", witness.check(witness_program))
     store("witness-forged", witness.check(witness_program, forge_witness(zero, "/run/forged")))

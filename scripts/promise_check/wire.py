@@ -1,4 +1,4 @@
-"""The underlay. Each node has one veth device, since AF_XDP needs Ethernet, and all packets meet in one shaper."""
+"""The underlay. Each node has one veth device, since XDP needs Ethernet, and all packets meet in one shaper."""
 
 import fcntl
 import heapq
@@ -10,7 +10,7 @@ import time
 from array import array
 
 from .host import be_punctual, lateness, shell
-from .workload import BUFFER_S, NEW_NETWORK, NODES, REPORTS_IN, TUNNELS, address, underlay
+from .workload import BUFFER_S, NEW_NETWORK, NODES, REPORTS_IN, TUNNELS, XDP, address, underlay
 
 MARK = b"in the clear"
 # For each direction of a tunnel, the spans of time in which it drops everything.
@@ -37,6 +37,9 @@ def build() -> int:
             ip -n {node} link set lo up
             ip -n {node} link set eth0 up
             ip -n {node} route add default via {underlay(node, 1)}""")
+    for node in XDP:
+        # A veth takes its peer's XDP frames only with GRO.
+        shell(f"ethtool -K to-{node} gro on")
     shell(f"""ip -n b4 link add lan up type veth peer name lan-end
         ip -n b4 link set lan-end up
         ip -n b4 address add {address("b4", NEW_NETWORK)}/24 dev lan""")

@@ -10,7 +10,7 @@ use core::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 use core::sync::atomic::{AtomicU16, AtomicU32, AtomicU64};
 
 use crate::hop::{COUNTERS, Keys};
-use crate::state::entry;
+use crate::state::{Apart, entry};
 
 #[derive(Default)]
 #[repr(C, align(64))]
@@ -21,7 +21,7 @@ pub struct BuiltIn {
     /// Which of the sealing slots is in use. The other keeps its key until no program can be in the middle of a run with it.
     pub sealing_now: AtomicU32,
     /// The index of the last message that might have been relayed, and the lower half of its time.
-    pub(crate) last_message: AtomicU64,
+    pub(crate) last_message: Apart<AtomicU64>,
     pub sealing: [SealingSlot; 2],
     pub opening: [OpeningSlot; 2],
 }
@@ -35,6 +35,8 @@ pub struct Way {
     found: AtomicU64,
     good_until: AtomicU64,
     pub(crate) device: AtomicU32,
+    /// The same if XDP can send by it, and otherwise zero.
+    pub device_for_xdp: AtomicU32,
     /// Two bytes that put the IP header at the start of a word, and then the Ethernet, IP and UDP headers.
     pub(crate) headers: [AtomicU64; 8],
 }
@@ -54,6 +56,10 @@ impl Way {
 
     pub fn close(&self) {
         self.good_until.store(0, Release);
+    }
+
+    pub fn takes_xdp(&self) -> bool {
+        self.device_for_xdp.load(Relaxed) == self.device.load(Relaxed)
     }
 
     pub fn is_open(&self, now_us: u64) -> bool {
@@ -122,17 +128,17 @@ impl KeySlot {
 pub struct SealingSlot {
     pub key: KeySlot,
     /// The loan's mark, and the next counter.
-    next: AtomicU64,
+    next: Apart<AtomicU64>,
 }
 
 impl SealingSlot {
     pub fn lend(&self, index: u32, keys: &Keys, next_counter: u64) -> Loan {
-        self.key.lend(index, keys, |loan| self.next.store(loan.mark() | next_counter, SeqCst))
+        self.key.lend(index, keys, |loan| self.next.0.store(loan.mark() | next_counter, SeqCst))
     }
 
     /// Ends the loan, and gives the next counter.
     pub fn take_back(&self, noise: &Keys) -> u64 {
-        let next = self.next.swap(COUNTERS, SeqCst) & !MARK;
+        let next = self.next.0.swap(COUNTERS, SeqCst) & !MARK;
         self.key.end(noise);
         next
     }
@@ -140,13 +146,13 @@ impl SealingSlot {
     /// Takes so many counters, and gives the first.
     #[inline]
     pub fn reserve(&self, loan: Loan, count: u64) -> Option<u64> {
-        let first = self.next.fetch_add(count, SeqCst) ^ loan.mark();
+        let first = self.next.0.fetch_add(count, SeqCst) ^ loan.mark();
         (first <= COUNTERS - count).then_some(first)
     }
 
     /// How many counters have been taken.
     pub fn used(&self) -> u64 {
-        self.next.load(Relaxed) & !MARK
+        self.next.0.load(Relaxed) & !MARK
     }
 }
 

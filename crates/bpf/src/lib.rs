@@ -1,11 +1,13 @@
 //! The program that relays packets in the kernel, and the memory that it shares with the daemon.
 //!
-//! `neap-relay` compiles this crate a second time, with `--cfg bpf`, to get the program. The daemon links only the layouts
+//! `neap-relay` compiles this crate a second time, with `--cfg bpf`, to get the program for `tc`, and a third time
+//! with `--cfg xdp` too. The daemon links only the layouts
 //! and the [`hop`] format. So there are no dependencies but the header's, and nothing that the program calls may panic.
 
 #![no_std]
 
 pub mod built_in;
+mod handover;
 pub mod hop;
 #[cfg(any(bpf, clippy))]
 mod program;

@@ -7,6 +7,8 @@
 use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicI64, AtomicU16, AtomicU32, AtomicU64};
 
+use crate::handover::Handover;
+
 /// Links with higher numbers are left to the daemon.
 pub const LINKS: usize = 1024;
 /// A next hop of a destination that has none.
@@ -27,6 +29,8 @@ pub struct State {
     pub me: AtomicU16,
     /// How many [memories](crate::repeats::Memory) there are. A link has the one of its number, modulo this.
     pub memories: AtomicU32,
+    /// It is not zero if XDP may see the hop messages before `tc` does.
+    pub has_xdp: AtomicU32,
     /// When the daemon last read a packet of the host's.
     pub host_sent: AtomicU64,
     /// The least time between the control packets that go by the socket while it sends.
@@ -38,6 +42,8 @@ pub struct State {
     pub next_hops: [AtomicU16; 1 << 16],
     /// By a hash of the flow and its link.
     pub(crate) flows: [Diversion; 4096],
+    /// By the same hash, the flow's last message that XDP has left to `tc`.
+    pub(crate) handed_over: [AtomicU32; 4096],
     /// By a hash of the destination and the link.
     pub(crate) ways: [WayDiversions; 2048],
     /// By a hash of the sender.
@@ -105,13 +111,21 @@ pub struct Link {
     /// For all of its datagrams that may be in transit, and for those whose destinations cannot be told.
     pub(crate) diverted: Diversion,
     pub(crate) unknown: Diversion,
-    /// What was relayed from the link, and onto it.
+    pub(crate) handover: Handover,
+    /// What was relayed from the link, and the part of that which XDP had left to `tc`.
     pub relayed_in: Counter,
+    pub relayed_behind_xdp: Counter,
     pub detoured: AtomicU64,
     pub repeats: AtomicU64,
-    pub relayed_out: Counter,
     stamps: [Stamp; 16],
+    /// What was relayed onto it. Other cores write this, so it has a cache line to itself.
+    pub relayed_out: Apart<Counter>,
 }
+
+/// A value with a cache line of its own.
+#[derive(Default)]
+#[repr(C, align(64))]
+pub struct Apart<T>(pub T);
 
 /// An IPv6 address as it is on the wire. A datagram that is sent while it changes may be lost.
 #[repr(C)]
@@ -166,10 +180,18 @@ impl Link {
         (key, entry(&self.stamps, key))
     }
 
-    pub(crate) fn stamp(&self, start: &[u8; Self::STAMPED_BYTES]) {
+    /// Each hook counts what it has relayed itself before the control packet, as the other may be ahead or behind.
+    pub(crate) fn stamp(&self, start: &[u8; Self::STAMPED_BYTES], is_xdp: bool) {
         let (key, stamp) = self.stamp_of(start);
-        stamp.relayed.set(self.relayed_in.get());
-        stamp.key.store(key, Relaxed);
+        let (all, by_tc, half_done) = (self.relayed_in.get(), self.relayed_behind_xdp.get(), !key);
+        if is_xdp {
+            stamp.relayed.set([all[0].wrapping_sub(by_tc[0]), all[1].wrapping_sub(by_tc[1])]);
+        } else if stamp.key.load(Relaxed) == half_done {
+            stamp.relayed.add(by_tc);
+        } else {
+            stamp.relayed.set(all);
+        }
+        stamp.key.store(if is_xdp { half_done } else { key }, Relaxed);
     }
 
     /// What had been relayed from the link before this control packet, which came by the socket. If that is no longer
@@ -188,7 +210,7 @@ impl Link {
     /// Makes it ready for another tunnel.
     pub fn clear(&self) {
         self.local.set([0; _]);
-        [&self.received_by_daemon, &self.relayed_in, &self.relayed_out]
+        [&self.received_by_daemon, &self.relayed_in, &self.relayed_behind_xdp, &self.relayed_out.0]
             .iter()
             .for_each(|counter| counter.set([0; 2]));
         [&self.detoured, &self.repeats].iter().for_each(|count| count.store(0, Relaxed));

@@ -74,10 +74,10 @@ pub struct Config {
     /// It is off by default because it shows each packet's class to the underlay, which may also drop or police marked
     /// datagrams. Turn it on where the underlay honours the marks. See `journal/silent-losses.md`.
     pub copy_dscp: bool,
-    /// With both halves, a core relays about twice as many small packets among many tunnels. It is off by default because data
-    /// then passes the host's firewall and qdisc by, and it needs more privileges. Turn it on at a gateway whose cores are
-    /// full of small packets. See `journal/af-xdp.md`.
-    pub xdp: Xdp,
+    /// The kernel relays sealed packets in the card's driver, at about twice the rate. It is off by default because those then
+    /// pass the card's qdisc by, and some drivers reset their link for it. Turn it on at a gateway whose cores are full of
+    /// small packets. See `journal/native-xdp.md`.
+    pub xdp: bool,
     /// One forwarding thread never sleeps, which spares each packet on a quiet node a wake-up of about 15 µs. It
     /// is off by default because it takes a whole core. Turn it on where one is spare. See `journal/af-xdp.md`.
     pub busy_poll: bool,
@@ -108,14 +108,6 @@ pub struct Config {
     pub is_generated: bool,
     /// The [version](Self::version_of) of the file that this was loaded from.
     pub version: u32,
-}
-
-/// Which halves of the tunnels' data take AF_XDP in place of sockets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Xdp {
-    Off,
-    Send,
-    Both,
 }
 
 /// Where Prometheus finds the metrics.

@@ -13,9 +13,7 @@ use toml::Spanned;
 
 use super::classes::RawClass;
 use super::config::GENERATED;
-use super::config::{
-    Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, NO_ID, PORT, Xdp, history_dir,
-};
+use super::config::{Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, NO_ID, PORT, history_dir};
 use super::parse_peers::{RawPeer, RawSeed};
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
 use super::policy::Signer;
@@ -251,7 +249,7 @@ impl Source<'_> {
             is_mtu_set: mtu.is_some(),
             transit: raw.transit.unwrap_or(true),
             drained: raw.drained,
-            xdp: raw.xdp.map_or(Ok(Xdp::Off), |it| self.check("xdp", &it, xdp))?,
+            xdp: raw.xdp.map_or(Ok(false), |it| self.check("xdp", &it, xdp))?,
             busy_poll: raw.busy_poll,
             kernel_relay: raw.kernel_relay.unwrap_or(true),
             copy_dscp: raw.copy_dscp.unwrap_or(false),
@@ -332,12 +330,12 @@ fn table(value: &toml::Value) -> Result<u32, String> {
     number.ok_or_else(|| "is no kernel table; use \"main\", or a table's number other than 0 and 255".into())
 }
 
-fn xdp(value: &toml::Value) -> Result<Xdp, String> {
-    match value.as_str() {
-        Some("off") => Ok(Xdp::Off),
-        Some("send") => Ok(Xdp::Send),
-        Some("both") => Ok(Xdp::Both),
-        _ => Err(r#"is not known; use "off", "send" or "both""#.into()),
+/// Version 0.4.1 had "both" and "send", of which only the first attached a program.
+fn xdp(value: &toml::Value) -> Result<bool, String> {
+    match (value.as_bool(), value.as_str()) {
+        (Some(true), _) | (_, Some("on" | "both")) => Ok(true),
+        (Some(false), _) | (_, Some("off" | "send")) => Ok(false),
+        _ => Err("is not known; use true or false".into()),
     }
 }
 

@@ -3,16 +3,16 @@
 
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, panic, process, thread};
 
 use anyhow::Context;
 use neap_api::control::DEFAULT_SOCKET;
 use neap_api::text::Plain;
-use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT, PeerConfig, PeerKind, Xdp};
+use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT, PeerConfig, PeerKind};
 use neap_history::Archive;
-use neap_io::socket::{self, Device, Sockets, Supervisor};
+use neap_io::socket::{self, Device, Sockets};
 use neap_plane::{Plane, Snapshot, Unsent};
 use neap_relay::{Attachments, Director, Loader, Room};
 
@@ -33,8 +33,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     (kernel::signals() | crate::stop::signals()).thread_block()?;
     let loader = Loader::spawn()?;
     let inbox = Arc::new(Inbox::new()?);
-    let to_close = Arc::new(OnceLock::new());
-    crate::stop::on_signal(inbox.clone(), to_close.clone())?;
+    crate::stop::on_signal(inbox.clone())?;
     // A core dump would hold the keys.
     nix::sys::prctl::set_dumpable(false)?;
     let own = Config::load(file)?;
@@ -50,7 +49,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let Some(settings) = crate::waiting::settings(own)? else { return Ok(()) };
     let config = settings.in_force.clone();
     let (_claim, listener) = control_socket(&config)?.unzip();
-    let sockets = Sockets::bind(config.xdp).map(Arc::new).with_context(|| {
+    let sockets = Sockets::bind().map(Arc::new).with_context(|| {
         format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
     })?;
     let change_log = config.change_log.as_deref().map_or(Ok(None), |path| change_log(path, &config))?;
@@ -116,10 +115,6 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let (inbox, store, shared) = (daemon.inbox.clone(), daemon.store.clone(), plane.clone());
     spawn("sweep", &inbox, move |_| sweep::run(&shared))?;
     let (unsent, shared) = (unsent.map(|unsent| Unsent { frames, ..unsent }), plane.clone());
-    if let Some(supervisor) = Supervisor::new(plane.clone(), sockets.clone())? {
-        thread::Builder::new().name("xdp".into()).spawn(|| supervisor.run())?;
-        to_close.get_or_init(|| sockets.clone());
-    }
     spawn("forward", &inbox, move |_| socket::run(shared, sockets, relay, device, unsent, config.busy_poll))?;
     let shared = plane.clone();
     thread::Builder::new().name("stand-in".into()).spawn(move || crate::stand_in::run(&shared))?;
@@ -149,11 +144,7 @@ fn take_device(name: &str) -> io::Result<(Device, keeper::Kept)> {
 }
 
 fn reason_against_kernel_relay(config: &Config) -> Option<&'static str> {
-    match config {
-        Config { kernel_relay: false, .. } => Some("kernel_relay = false"),
-        Config { xdp: Xdp::Both, .. } => Some("xdp = \"both\" takes the packets first"),
-        _ => None,
-    }
+    (!config.kernel_relay).then_some("kernel_relay = false")
 }
 
 /// The kernel relays only sealed packets on built-in tunnels, and only a node that takes a policy can come to have any. The room
@@ -163,6 +154,7 @@ fn room_in_kernel(config: &Config) -> Room {
     let is_interface = |peer: &PeerConfig| matches!(peer.kind, PeerKind::Interface(_));
     let has_only_interfaces = !config.peers.is_empty() && config.peers.iter().all(is_interface);
     Room {
+        xdp: config.xdp,
         built_in: if may_seal && config.transit && !has_only_interfaces {
             2 * config.peers.len() + 64
         } else {

@@ -1,13 +1,12 @@
 //! The signals that stop the daemon. They have a thread of their own, since any other may be waiting for a disk or a
 //! pipe that never answers.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, process, thread};
 
-use neap_io::socket::Sockets;
 use neap_node::STOP_WITHIN;
 use nix::sys::signal::{SigSet, Signal};
 
@@ -28,16 +27,12 @@ pub fn signals() -> SigSet {
     SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT])
 }
 
-pub fn on_signal(inbox: Arc<Inbox>, sockets: Arc<OnceLock<Arc<Sockets>>>) -> io::Result<()> {
+pub fn on_signal(inbox: Arc<Inbox>) -> io::Result<()> {
     let stop = move || {
         signals().wait().expect("the signals are valid");
         HAS_BEGUN.store(true, Relaxed);
-        let end = neap_sys::now() + STOP_WITHIN;
-        sockets.get().inspect(|it| it.close_fast_path());
         inbox.command(Command::Leave);
-        thread::sleep(
-            Duration::from_micros((end - neap_sys::now()).0).saturating_sub(Duration::from_secs(1)),
-        );
+        thread::sleep(Duration::from_micros(STOP_WITHIN.0).saturating_sub(Duration::from_secs(1)));
         tracing::error!("stopping is held up, as by a disk that hangs; exiting in a second regardless");
         thread::sleep(Duration::from_secs(1));
         process::exit(1)

@@ -77,6 +77,11 @@ impl Egresses {
         self.interfaces.name(device)
     }
 
+    /// That of a running device that sends Ethernet frames as they are.
+    pub fn mtu(&self, device: u32) -> Option<u32> {
+        Some(self.interfaces.ethernet(device)?.1)
+    }
+
     /// For a datagram from this port. The error says why no plain Ethernet frame would carry it.
     pub fn find(&mut self, path: &Path, port: u16) -> Result<Egress, &'static str> {
         let remote = path.remote.ip().to_canonical();

@@ -49,6 +49,7 @@ mod subnets;
 mod surroundings;
 mod tables;
 mod ways;
+mod xdp_features;
 
 pub use advice::advice;
 pub use egress::{Egress, Egresses};
@@ -62,3 +63,4 @@ pub use nftables::Deed;
 pub use reconciler::Reconciler;
 pub use redirects::redirects;
 pub use seal::follow_lans;
+pub use xdp_features::XdpFeatures;

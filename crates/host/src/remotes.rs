@@ -149,7 +149,7 @@ fn endpoints(device: Vec<WireguardMessage>) -> Vec<Outer> {
 }
 
 /// The number of a family of generic netlink, if the kernel has it.
-fn family_id(name: &str) -> Option<u16> {
+pub(crate) fn family_id(name: &str) -> Option<u16> {
     let request = GenlCtrl { cmd: GenlCtrlCmd::GetFamily, nlas: Vec::new() };
     let (families, name) = (dump(request.family_id(), request).ok()?, GenlCtrlAttrs::FamilyName(name.into()));
     families.into_iter().find(|it| it.nlas.contains(&name))?.nlas.into_iter().find_map(|it| match it {
@@ -158,7 +158,7 @@ fn family_id(name: &str) -> Option<u16> {
     })
 }
 
-fn dump<F>(family: u16, request: F) -> io::Result<Vec<F>>
+pub(crate) fn dump<F>(family: u16, request: F) -> io::Result<Vec<F>>
 where
     F: GenlFamily + Emitable + ParseableParametrized<[u8], GenlHeader> + Debug,
 {

@@ -22,7 +22,6 @@
 use std::io;
 use std::ops::{Add, Range};
 
-use neap_api::control::XdpStatus;
 use neap_core::{LinkId, Time};
 use neap_packet::path::{Path, Run};
 
@@ -91,11 +90,6 @@ pub trait Backend {
 
     fn send(&mut self, transmit: Transmit<'_>) -> Dropped;
 
-    /// Follows the last [`Self::send`] of a batch, for a back end that gathers those.
-    fn flush(&mut self) -> Dropped {
-        Dropped::default()
-    }
-
     /// Hands the host a frame, as [`neap_packet::offload`] describes it.
     fn deliver(&mut self, frame: &[u8]) -> io::Result<()>;
 }
@@ -128,11 +122,6 @@ pub trait Control: Send + Sync {
 
     /// Packets that the host has dropped at the device of this name, less the `failed_writes` that we know of.
     fn device_drops(&self, name: &str, failed_writes: u64) -> u64;
-
-    /// The state of its fast path, if it has one.
-    fn xdp(&self) -> Option<XdpStatus> {
-        None
-    }
 }
 
 /// Counts since the start.

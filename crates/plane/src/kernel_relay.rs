@@ -49,7 +49,7 @@ impl Tunnel {
     pub fn share(&self, link: &'static Link, memory: &'static Memory) {
         let LinkMeter { sent, received, in_kernel, .. } = &*self.meter;
         _ = (
-            sent.in_kernel.set(&link.relayed_out),
+            sent.in_kernel.set(&link.relayed_out.0),
             received.in_kernel.set(&link.relayed_in),
             in_kernel.set(link),
             self.fragmenter.repeats.in_kernel.set(memory),

@@ -25,7 +25,7 @@ const MARKED: u8 = 0;
 const UNMARKED: u8 = 1;
 
 #[derive(Default)]
-pub struct TosSet([AtomicU64; 4]);
+struct TosSet([AtomicU64; 4]);
 
 impl TosSet {
     pub fn has(&self, tos: u8) -> bool {

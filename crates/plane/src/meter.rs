@@ -11,7 +11,6 @@ use neap_core::{
 use neap_packet::Traffic;
 
 use crate::backlog::Backlog;
-use crate::echo::Echoes;
 use crate::marks::Marks;
 use crate::totals::bump;
 use crate::wait_tail::WaitTail;
@@ -118,7 +117,6 @@ pub struct LinkMeter {
     pub(crate) unqueued_copy_bytes: AtomicU64,
     pub backlog: Backlog,
     pub marks: Marks,
-    pub echoes: Echoes,
     /// How many of those sent the far end has not counted. It follows about once a second.
     pub lost: AtomicU64,
     /// The datagrams that look like data and are not counted as such: padding, stale data, and all pieces of a packet but one.

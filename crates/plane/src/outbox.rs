@@ -387,7 +387,6 @@ impl Outbox {
             buffer.send(totals, backend, tunnel, good_until);
             buffer.clear();
         }
-        totals.add(backend.flush());
         self.links.drain(..).for_each(|link| self.places[link.index()] = None);
     }
 

@@ -50,6 +50,7 @@ pub struct Plane {
     pub(crate) pacer: Pacer,
     /// For `neap status`.
     pub kernel_relay: Mutex<Option<KernelRelay>>,
+    pub xdp: Mutex<Option<XdpStatus>>,
 }
 
 /// Shows that a batch is being routed. Take it before the batch begins, and keep it until that is finished, or has been
@@ -80,6 +81,7 @@ impl Plane {
             reads_host: true.into(),
             pacer: Pacer::new(),
             kernel_relay: Mutex::default(),
+            xdp: Mutex::default(),
             io,
         }
     }
@@ -157,11 +159,6 @@ impl Plane {
     /// As [`Control::payload`].
     pub fn payload(&self, path: &Path) -> Option<usize> {
         self.io.payload(path)
-    }
-
-    /// As [`Control::xdp`].
-    pub fn xdp(&self) -> Option<XdpStatus> {
-        self.io.xdp()
     }
 
     /// When packets are next due to leave, of those that are paced, wait for a restart or are delayed copies.

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
-use neap_api::control::KernelRelay;
+use neap_api::control::{KernelRelay, XdpStatus};
 use neap_bpf::{End, HELD, LINKS, Link, NO_LINK, State};
 use neap_core::{LinkId, NodeId, Span, Table, Time};
 use neap_plane::{Hindrance, Snapshot, bump};
 use neap_tunnel::Session;
 
 use crate::Relay;
+use crate::program::NEEDS_SEALING;
 
 /// For how long after a turn of the control thread the kernel relays. Neighbours take relayed packets for a sign of life,
 /// so this delays the repair around a daemon that is paused. An idle daemon takes a turn every 113 ms.
@@ -25,8 +26,9 @@ struct Slot {
     session: Option<Arc<Session>>,
     /// Its interface or [`End::BUILT_IN`], if the kernel may take its packets.
     device: Option<u32>,
-    /// The packets relayed, those of them on detours, and the repeats, as far as the node's totals include them.
-    counted: [u64; 3],
+    /// The packets relayed, those of them on detours, the repeats and those that XDP has left to `tc`, as far as the totals
+    /// include them.
+    counted: [u64; 4],
 }
 
 pub struct Director {
@@ -42,6 +44,7 @@ pub struct Director {
     /// What keeps tunnels that are up from the kernel.
     reasons: BTreeSet<String>,
     packets: u64,
+    packets_behind_xdp: u64,
 }
 
 impl Director {
@@ -56,6 +59,7 @@ impl Director {
             slots: Vec::new(),
             reasons,
             packets: 0,
+            packets_behind_xdp: 0,
         }
     }
 
@@ -71,15 +75,21 @@ impl Director {
     pub fn collect(&mut self) {
         let Some(state) = self.state() else { return };
         self.relay.note_senders();
-        let mut more = [0; 3];
+        let mut more = [0; 4];
         for (slot, link) in self.slots.iter_mut().zip(&state.links) {
-            let counts = [link.relayed_in.get()[0], link.detoured.load(Relaxed), link.repeats.load(Relaxed)];
+            let counts = [
+                link.relayed_in.get()[0],
+                link.detoured.load(Relaxed),
+                link.repeats.load(Relaxed),
+                link.relayed_behind_xdp.get()[0],
+            ];
             for ((sum, count), counted) in more.iter_mut().zip(counts).zip(&mut slot.counted) {
                 *sum += count - std::mem::replace(counted, count);
             }
         }
-        let ([relayed, detoured, repeats], plane) = (more, &self.relay.plane);
+        let ([relayed, detoured, repeats, behind_xdp], plane) = (more, &self.relay.plane);
         self.packets += relayed;
+        self.packets_behind_xdp += behind_xdp;
         bump(&plane.totals.relayed, relayed as usize);
         bump(&plane.totals.replay_drops, repeats as usize);
         plane.traffic.count_detoured(detoured);
@@ -196,9 +206,25 @@ impl Director {
             .for_each(|(_, link)| close(link));
     }
 
+    fn xdp_status(&self) -> XdpStatus {
+        let problem =
+            match self.relay.program.get().map(|it| it.as_ref().and_then(|program| program.xdp.as_ref())) {
+                Some(Err(problem)) => problem,
+                _ if !self.relay.plane.snapshot.load().keys.as_ref().is_some_and(|keys| keys.seals()) => {
+                    NEEDS_SEALING
+                }
+                _ => {
+                    let packets = self.packets.saturating_sub(self.packets_behind_xdp);
+                    return XdpStatus { packets, ..self.relay.xdp.lock().clone() };
+                }
+            };
+        XdpStatus { problems: vec![problem.into()], ..XdpStatus::default() }
+    }
+
     /// Makes the plane's status true, for a question that is about to be answered.
     pub fn report(&mut self) {
         self.collect();
+        *self.relay.plane.xdp.lock() = self.relay.room.xdp.then(|| self.xdp_status());
         let (refusals, obstacles) = (self.relay.refusals.lock(), self.relay.obstacles.lock());
         let mut reasons: BTreeSet<_> = refusals
             .values()

@@ -8,7 +8,7 @@
 //! | control | has the [`Director`], which writes the tables and renews the lease. It empties both rings in each turn |
 //! | forward | empties the ring of control packets before it posts one of its own |
 //! | senders | empties the ring of senders when that fills between two turns |
-//! | ways, in `neap-io` | finds the headers of the frames for each built-in tunnel, and the uplinks to attach to |
+//! | ways, in `neap-io` | finds the headers of the frames for each built-in tunnel, and the uplinks to attach to. It attaches the program for XDP itself |
 
 mod attach;
 mod director;
@@ -23,6 +23,7 @@ use std::sync::{Arc, OnceLock};
 use std::{io, thread};
 
 use aya::maps::{MapData, RingBuf};
+use neap_api::control::XdpStatus;
 use neap_bpf::built_in::BuiltIn;
 use neap_bpf::records::{Arrival, Relayed};
 use neap_core::{LinkId, Span, Time};
@@ -57,6 +58,8 @@ pub struct Relay {
     refusals: Mutex<BTreeMap<u32, String>>,
     /// Why it cannot send by some built-in tunnels.
     obstacles: Mutex<Vec<String>>,
+    /// What XDP does, but for its count of packets.
+    xdp: Mutex<XdpStatus>,
 }
 
 /// The thread that loads the program, before it has been given a plane.
@@ -119,10 +122,11 @@ impl Relay {
             wanted_changed: Condvar::new(),
             refusals: Mutex::default(),
             obstacles: Mutex::default(),
+            xdp: Mutex::default(),
         }
     }
 
-    fn program(&self) -> Option<&Program> {
+    pub fn program(&self) -> Option<&Program> {
         self.program.get()?.as_ref().ok()
     }
 
@@ -160,6 +164,10 @@ impl Relay {
     /// Gives `neap status` the reasons why the kernel does not send by some built-in tunnels.
     pub fn set_obstacles(&self, obstacles: Vec<String>) {
         *self.obstacles.lock() = obstacles;
+    }
+
+    pub fn set_xdp_status(&self, status: XdpStatus) {
+        *self.xdp.lock() = status;
     }
 
     /// The work of the relay's thread.

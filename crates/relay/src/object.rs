@@ -8,19 +8,21 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
 use anyhow::Context;
 use aya::maps::{Map, MapData};
+use neap_sys::bpf::Kind;
 
 pub struct Object {
-    linked: aya_obj::Object,
+    tc: aya_obj::Object,
+    xdp: aya_obj::Object,
     maps: BTreeMap<String, MapData>,
 }
 
 impl Object {
     /// The maps of these names get room for so many entries.
     pub fn new(sizes: &[(&str, usize)]) -> anyhow::Result<Self> {
-        let mut linked =
-            aya_obj::Object::parse(aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program.o")))?;
-        let (mut layouts, mut maps) =
-            (BTreeMap::from_iter(std::mem::take(&mut linked.maps)), BTreeMap::new());
+        let mut tc = aya_obj::Object::parse(aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/tc.o")))?;
+        let mut xdp =
+            aya_obj::Object::parse(aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/xdp.o")))?;
+        let (mut layouts, mut maps) = (BTreeMap::from_iter(tc.maps.clone()), BTreeMap::new());
         for &(name, entries) in sizes {
             layouts.get_mut(name).context("the program lacks a map")?.set_max_entries(entries as u32);
         }
@@ -28,12 +30,15 @@ impl Object {
             anyhow::ensure!(layout.data().is_empty(), "the program has constants in memory");
             maps.insert(name.clone(), MapData::create(layout.clone(), name, None)?);
         }
-        let code = linked.functions.keys().map(|&(section, _)| section).collect();
-        let files =
-            maps.iter().map(|(name, map)| (name.as_str(), map.fd().as_fd().as_raw_fd(), &layouts[name]));
-        linked.relocate_maps(files, &code)?;
-        linked.relocate_calls(&code)?;
-        Ok(Self { linked, maps })
+        for object in [&mut tc, &mut xdp] {
+            let (own, code) =
+                (std::mem::take(&mut object.maps), object.functions.keys().map(|it| it.0).collect());
+            let files =
+                own.iter().map(|(name, layout)| (name.as_str(), maps[name].fd().as_fd().as_raw_fd(), layout));
+            object.relocate_maps(files, &code)?;
+            object.relocate_calls(&code)?;
+        }
+        Ok(Self { tc, xdp, maps })
     }
 
     /// It must stay open until the parts that use it have been loaded.
@@ -45,13 +50,14 @@ impl Object {
         Ok(Map::from_map_data(self.take_map(name)?)?.try_into()?)
     }
 
-    pub fn load(&self, name: &str) -> anyhow::Result<OwnedFd> {
-        let program = self.linked.programs.get(name).context("the program lacks a part")?;
-        let code = &self.linked.functions[&program.function_key()].instructions;
+    pub fn load(&self, kind: Kind, name: &str) -> anyhow::Result<OwnedFd> {
+        let linked = if kind == Kind::Xdp { &self.xdp } else { &self.tc };
+        let program = linked.programs.get(name).context("the program lacks a part")?;
+        let code = &linked.functions[&program.function_key()].instructions;
         let words = code.iter().map(|it| {
             let ([a, b], [c, d, e, f]) = (it.off.to_le_bytes(), it.imm.to_le_bytes());
             [it.code, it.src_reg() << 4 | it.dst_reg(), a, b, c, d, e, f]
         });
-        Ok(neap_sys::bpf::load_classifier(name, &program.license, &Vec::from_iter(words))?)
+        Ok(neap_sys::bpf::load(kind, name, &program.license, &Vec::from_iter(words))?)
     }
 }

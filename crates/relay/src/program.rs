@@ -11,13 +11,16 @@ use neap_bpf::built_in::BuiltIn;
 use neap_bpf::repeats::Memory;
 use neap_bpf::{LINKS, State};
 use neap_core::LinkId;
-use neap_sys::bpf::{Refusal, set_program, share};
+use neap_sys::bpf::{Kind, Refusal, set_program, share};
 use parking_lot::Mutex;
 
 use crate::object::Object;
 
 /// The programs that the entry leads to, in the order of the program's `Stage`. All but the first serve built-in tunnels.
 const STAGES: [&str; 5] = ["neap_relay", "neap_from_hop", "neap_to_hop", "neap_check_run", "neap_send_run"];
+
+pub(crate) const NEEDS_SEALING: &str =
+    "it relays only between built-in tunnels, in a fleet that seals from end to end";
 
 /// What the program gets room for, which cannot grow while it runs.
 #[derive(Clone, Copy, Default)]
@@ -26,6 +29,8 @@ pub struct Room {
     pub built_in: usize,
     /// So many can be interfaces with a memory of their own. One with a higher number shares a memory.
     pub interfaces: usize,
+    /// The program for XDP is wanted too.
+    pub xdp: bool,
 }
 
 /// The ways to and from the loaded program.
@@ -34,6 +39,8 @@ pub struct Program {
     memories: &'static [Memory],
     /// By link. An error says why all built-in tunnels are left to the daemon.
     pub(crate) built_in: Result<&'static [BuiltIn], String>,
+    /// The program for XDP, or why there is none.
+    pub(crate) xdp: Result<OwnedFd, String>,
     pub(crate) control: Mutex<RingBuf<MapData>>,
     /// The same ring, for waiting on it without the lock.
     pub(crate) control_file: OwnedFd,
@@ -63,6 +70,11 @@ impl Program {
         })
     }
 
+    /// What drivers are to run.
+    pub fn xdp_file(&self) -> Option<BorrowedFd<'_>> {
+        self.xdp.as_ref().ok().map(AsFd::as_fd)
+    }
+
     pub(crate) fn memory(&self, link: LinkId) -> &'static Memory {
         &self.memories[link.index() % self.memories.len()]
     }
@@ -76,9 +88,9 @@ impl Program {
         let (state, built_in, while_alive) = (state?, built_in?, while_alive?);
         let (control, senders): (RingBuf<_>, RingBuf<_>) =
             (object.take_as("CONTROL")?, object.take_as("SENDERS")?);
-        let (links, entry) = (object.take_as("DEVICES")?, object.load("neap")?);
+        let (links, entry) = (object.take_as("DEVICES")?, object.load(Kind::Classifier, "neap")?);
         let load = |stage: usize| {
-            let program = object.load(STAGES[stage])?;
+            let program = object.load(Kind::Classifier, STAGES[stage])?;
             anyhow::Ok(set_program(while_alive.fd().as_fd(), stage as u32, program.as_fd())?)
         };
         load(0)?;
@@ -88,10 +100,13 @@ impl Program {
             _ => (1..STAGES.len())
                 .try_for_each(load)
                 .and_then(|()| Ok(share(built_in.fd().as_fd(), links_built_in)?))
-                .map_err(|error| {
-                    format!("the kernel refuses that part of the program: {}", objection(&error))
-                }),
+                .map_err(part_refused),
         };
+        let xdp = match &built_in {
+            Ok(_) if room.xdp => object.load(Kind::Xdp, "neap_xdp").map_err(part_refused),
+            _ => Err(NEEDS_SEALING.into()),
+        };
+        state.has_xdp.store(xdp.is_ok().into(), Relaxed);
         state.memories.store(memories as u32, Relaxed);
         let memories = share(repeats.fd().as_fd(), memories)?;
         state.clock_lead_us.store(neap_sys::clock_lead_us(), Relaxed);
@@ -100,12 +115,17 @@ impl Program {
             state,
             memories,
             built_in,
+            xdp,
             control: control.into(),
             control_file,
             senders: senders.into(),
         };
         Ok((program, Hook { entry, links, _while_alive: while_alive }))
     }
+}
+
+fn part_refused(error: anyhow::Error) -> String {
+    format!("the kernel refuses that part of the program: {}", objection(&error))
 }
 
 /// The verifier's log ends with its objection, and then its statistics.

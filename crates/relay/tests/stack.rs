@@ -25,12 +25,18 @@ fn stack(function: &Function) -> i32 {
 
 #[test]
 fn any_program_and_any_function_together_take_no_more_than_512_bytes_of_stack() {
-    let object = Object::parse(aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/program.o"))).unwrap();
-    let largest = |of_programs| {
-        let functions =
-            object.functions.values().filter(|it| object.programs.contains_key(&it.name) == of_programs);
-        functions.map(|it| (stack(it), &it.name)).max().unwrap()
-    };
-    let (program, function) = (largest(true), largest(false));
-    assert!(program.0.min(function.0) > 100 && program.0 + function.0 <= 512, "{program:?} and {function:?}");
+    let tc = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/tc.o"));
+    let xdp = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/xdp.o"));
+    for object in [tc, xdp].map(|bytes| Object::parse(bytes).unwrap()) {
+        let largest = |of_programs| {
+            let functions =
+                object.functions.values().filter(|it| object.programs.contains_key(&it.name) == of_programs);
+            functions.map(|it| (stack(it), &it.name)).max().unwrap()
+        };
+        let (program, function) = (largest(true), largest(false));
+        assert!(
+            program.0.min(function.0) > 32 && program.0 + function.0 <= 512,
+            "{program:?} and {function:?}"
+        );
+    }
 }

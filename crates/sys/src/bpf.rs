@@ -15,12 +15,12 @@ const MAP_UPDATE: i32 = 2;
 const LOAD: i32 = 5;
 const TEST_RUN: i32 = 10;
 const GET_INFO: i32 = 15;
-pub(crate) const LINK_CREATE: i32 = 28;
+const LINK_CREATE: i32 = 28;
 const LINK_UPDATE: i32 = 29;
 
 /// # Safety
 /// Each address among the fields must lead to as much memory as this command reads or writes there.
-pub(crate) unsafe fn bpf(command: i32, fields: &mut [u64]) -> io::Result<i32> {
+unsafe fn bpf(command: i32, fields: &mut [u64]) -> io::Result<i32> {
     // SAFETY: the kernel keeps within the fields' size, and the caller answers for the rest.
     let result = unsafe { libc::syscall(libc::SYS_bpf, command, fields.as_mut_ptr(), size_of_val(fields)) };
     Ok(Errno::result(result)? as i32)
@@ -28,17 +28,17 @@ pub(crate) unsafe fn bpf(command: i32, fields: &mut [u64]) -> io::Result<i32> {
 
 /// # Safety
 /// As [`bpf`], and the command must give a new descriptor.
-pub(crate) unsafe fn create(command: i32, fields: &mut [u64]) -> io::Result<OwnedFd> {
+unsafe fn create(command: i32, fields: &mut [u64]) -> io::Result<OwnedFd> {
     // SAFETY: the caller answers for both.
     unsafe { Ok(OwnedFd::from_raw_fd(bpf(command, fields)?)) }
 }
 
-pub(crate) fn number(file: &impl AsFd) -> u32 {
+fn number(file: &impl AsFd) -> u32 {
     file.as_fd().as_raw_fd() as u32
 }
 
 /// Two fields of 32 bits, as they lie in memory.
-pub(crate) fn join(first: u32, second: u32) -> u64 {
+fn join(first: u32, second: u32) -> u64 {
     let [first, second] = [first, second].map(u64::from);
     if cfg!(target_endian = "little") { first | second << 32 } else { first << 32 | second }
 }
@@ -51,17 +51,25 @@ pub struct Refusal {
     log: String,
 }
 
-/// Loads a program for `tc`.
-pub fn load_classifier(name: &str, license: &CStr, code: &[[u8; 8]]) -> Result<OwnedFd, Refusal> {
+/// The hook that a program is for, as the kernel numbers its type.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Classifier = 3,
+    Xdp = 6,
+}
+
+/// Loads a program. One for XDP must cope with frames in several buffers, as jumbo frames are.
+pub fn load(kind: Kind, name: &str, license: &CStr, code: &[[u8; 8]]) -> Result<OwnedFd, Refusal> {
     let name: [u8; 16] = std::array::from_fn(|at| name.bytes().take(15).nth(at).unwrap_or(0));
     let [start, end] = [0, 1].map(|half| u64::from_ne_bytes(name.as_chunks().0[half]));
-    let (classifier, addresses) = (3, [code.as_ptr() as u64, license.as_ptr() as u64]);
+    let addresses = [code.as_ptr() as u64, license.as_ptr() as u64];
+    let has_frags = u32::from(kind == Kind::Xdp) << 5;
     let load = |log: Option<&mut [u8]>| {
         let log = log.map_or([0; 2], |log| [join(1, log.len() as u32), log.as_mut_ptr() as u64]);
         let mut fields = [
-            [join(classifier, code.len() as u32), addresses[0]],
+            [join(kind as u32, code.len() as u32), addresses[0]],
             [addresses[1], log[0]],
-            [log[1], 0],
+            [log[1], join(0, has_frags)],
             [start, end],
         ];
         // SAFETY: the command gives a descriptor. It reads the code and the licence, and writes no more than the log's size.
@@ -86,7 +94,7 @@ pub fn set_program(map: BorrowedFd<'_>, index: u32, program: BorrowedFd<'_>) -> 
     unsafe { bpf(MAP_UPDATE, &mut fields) }.map(drop)
 }
 
-/// Runs a classifier once on a frame, with this `struct __sk_buff`. Gives its verdict, and the length of the frame in `out`.
+/// Runs a program once on a frame, with this context or an empty one. Gives its verdict, and the length of the frame in `out`.
 pub fn test_run(
     program: BorrowedFd<'_>,
     frame: &[u8],
@@ -95,7 +103,7 @@ pub fn test_run(
 ) -> io::Result<(u32, usize)> {
     let (sizes, data) =
         (join(frame.len() as u32, out.len() as u32), [frame.as_ptr() as u64, out.as_mut_ptr() as u64]);
-    let context = [join(context.len() as u32, 0), context.as_ptr() as u64];
+    let context = [join(context.len() as u32, 0), context.first().map_or(0, |it| &raw const *it as u64)];
     let mut fields = [join(number(&program), 0), sizes, data[0], data[1], 0, context[0], context[1]];
     // SAFETY: the kernel keeps within the three sizes.
     unsafe { bpf(TEST_RUN, &mut fields) }?;
@@ -108,6 +116,15 @@ pub fn attach_at_ingress(program: BorrowedFd<'_>, device: u32) -> io::Result<Own
     let tcx_ingress = 46;
     // SAFETY: the command gives a descriptor, and there are no addresses.
     unsafe { create(LINK_CREATE, &mut [join(number(&program), device), join(tcx_ingress, 0)]) }
+}
+
+/// Runs a program in a device's driver, until the link is closed. It fails if the device has another.
+///
+/// The kernel's generic mode will not do. It is no faster than `tc`, and shows a run of datagrams as one.
+pub fn attach_in_driver(program: BorrowedFd<'_>, device: u32) -> io::Result<OwnedFd> {
+    let (xdp, driver_mode) = (37, 4);
+    // SAFETY: the command gives a descriptor, and there are no addresses.
+    unsafe { create(LINK_CREATE, &mut [join(number(&program), device), join(xdp, driver_mode)]) }
 }
 
 /// Puts another program in the place of a link's.

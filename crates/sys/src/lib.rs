@@ -15,9 +15,6 @@ mod sync;
 pub mod tun;
 #[allow(unsafe_code)]
 pub mod udp;
-#[allow(unsafe_code)]
-pub mod xdp;
-
 use std::io;
 use std::time::{Duration, SystemTime};
 

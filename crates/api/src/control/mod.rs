@@ -187,10 +187,13 @@ pub struct KernelRelay {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct XdpStatus {
-    /// How many tunnels send their data by AF_XDP, and how many receive it so. Idle ones do neither.
+    /// Onto how many tunnels XDP relays, and from how many. One that has carried no sealed packets lately counts in neither.
     pub sending: usize,
     pub receiving: usize,
-    /// What keeps others on sockets.
+    /// How many packets it has relayed.
+    #[serde(default)]
+    pub packets: u64,
+    /// What leaves other tunnels to `tc`, or to the daemon.
     pub problems: Vec<String>,
 }
 

@@ -9,7 +9,7 @@ use core::sync::atomic::Ordering::Relaxed;
 
 use super::Arrived;
 use super::datagram::{Aligned, Datagram};
-use super::kernel::{self, Action};
+use super::kernel::{self, Action, IS_XDP};
 use crate::Link;
 use crate::records::{Arrival, LONGEST_CONTROL, is_for_router, is_prompt};
 
@@ -51,7 +51,7 @@ fn is_witness(&Arrived { state, now, .. }: &Arrived<'_>) -> bool {
 pub fn stamp(link: &Link, datagram: &Datagram, number: usize) {
     let (mut start, (at, length)) = (Aligned::<{ Link::STAMPED_BYTES }>::ZERO, datagram.place(number));
     if datagram.packet.load(at, &mut start.0, length).is_some() {
-        link.stamp(&start.0);
+        link.stamp(&start.0, IS_XDP);
     }
 }
 

@@ -1,7 +1,7 @@
 //! The IP and UDP headers around a datagram: reading them, and between interfaces checking the checksum and writing the
 //! next tunnel's.
 
-use super::kernel::{self, Packet};
+use super::kernel::{self, IS_XDP, Packet};
 use crate::{Link, MARK, OUTER_HEADERS, PORT};
 
 pub const ETHERNET: usize = 14;
@@ -88,8 +88,8 @@ impl Datagram {
         self.start = packet.length().wrapping_sub(self.length);
         self.stride = if packet.stride() == 0 { self.length } else { packet.stride() };
         // With bytes after the IP packet, `start` would be wrong. The headers are then not found in front of it.
-        let is_placed = packet.get(self.start.wrapping_sub(8))? == udp.to_ne_bytes();
-        let is_known = self.start == outer || self.start == ETHERNET + outer;
+        let is_placed = IS_XDP || packet.get(self.start.wrapping_sub(8))? == udp.to_ne_bytes();
+        let is_known = !IS_XDP && self.start == outer || self.start == ETHERNET + outer;
         if !is_placed || !is_known || usize::from(said) != with_udp || self.length > MOST_IN_RUN * self.stride
         {
             return None;
@@ -126,7 +126,7 @@ impl Datagram {
 
     /// How many datagrams there are.
     pub fn count(&self) -> usize {
-        self.length.div_ceil(self.stride.max(1))
+        if IS_XDP { 1 } else { self.length.div_ceil(self.stride.max(1)) }
     }
 
     /// The offset and the length of one of them.
@@ -136,7 +136,7 @@ impl Datagram {
     }
 
     pub fn is_run(&self) -> bool {
-        self.stride < self.length
+        !IS_XDP && self.stride < self.length
     }
 
     pub fn make_writable(&self) -> Option<()> {

@@ -3,7 +3,7 @@
 use core::sync::atomic::Ordering::Relaxed;
 
 use super::datagram::{Datagram, ETHERNET, OUTER_HEADERS_V4, UDP, UDP_HEADER, fold, narrow};
-use super::kernel::{IPV4, IPV6, Packet};
+use super::kernel::{IPV4, IPV6, IS_XDP, Packet};
 use crate::built_in::Way;
 use crate::{Link, MARK, OUTER_HEADERS, PORT};
 
@@ -54,13 +54,13 @@ impl Frame {
     #[inline(never)]
     pub fn make_room(&self, datagram: &Datagram, length: usize) -> Option<()> {
         let packet = datagram.packet;
-        if datagram.start == datagram.outer.into() {
+        if !IS_XDP && datagram.start == datagram.outer.into() {
             packet.grow_head(ETHERNET)?;
         }
         if self.start() != ETHERNET + usize::from(datagram.outer) {
             packet.change_version(if self.is_v4() { IPV4 } else { IPV6 })?;
         }
-        if length == datagram.length { Some(()) } else { packet.resize(self.start() + length) }
+        if IS_XDP || length == datagram.length { Some(()) } else { packet.resize(self.start() + length) }
     }
 
     /// A hop limit of zero leaves the host's own.
@@ -79,28 +79,31 @@ impl Frame {
     #[inline(never)]
     pub fn send(&mut self, packet: Packet, length: usize, sum: u64) -> Option<()> {
         let (start, is_v4, with_udp) = (self.start(), self.is_v4(), field(length + UDP_HEADER));
-        // A checksum of all ones adds nothing, whether the kernel finishes it later or not.
-        let length_and_checksum = with_udp | 0xffff << 16;
         let words = &mut self.words;
         let (addresses, ports) = if is_v4 {
             words[2] |= field(length + OUTER_HEADERS_V4) << 16;
             let destination = words[4] & 0xffff_ffff;
             words[3] |= u64::from(!fold(narrow(halves(words[2]) + halves(words[3]) + destination))) << 16;
-            words[5] = length_and_checksum;
             ((words[3] >> 32) + destination, words[4] >> 32)
         } else {
             let ports = words[7] & 0xffff_ffff;
-            (words[2], words[7]) = (words[2] | with_udp << 32, ports | length_and_checksum << 32);
+            words[2] |= with_udp << 32;
             (words[3..7].iter().copied().map(halves).sum(), ports)
         };
+        let (of_addresses, of_payload) = (addresses + field(UDP) + with_udp, ports + with_udp + sum);
+        // All ones stand for zero. With `tc` the kernel adds the sums to that, as it may be going to finish the checksum later.
+        let checksum = Some(!fold(narrow(of_addresses + of_payload))).filter(|&it| IS_XDP && it != 0);
+        let length_and_checksum = with_udp | u64::from(checksum.unwrap_or(u16::MAX)) << 16;
+        (words[5], words[7]) = match is_v4 {
+            true => (length_and_checksum, 0),
+            false => (words[5], ports | length_and_checksum << 32),
+        };
         packet.store_words(0, words, LEAD, start)?;
-        packet.mend_checksum(
-            start - 2,
-            narrow(addresses + field(UDP) + with_udp),
-            narrow(ports + with_udp + sum),
-        )?;
+        if !IS_XDP {
+            packet.mend_checksum(start - 2, narrow(of_addresses), narrow(of_payload))?;
+        }
         packet.set_mark(MARK);
-        match self.is_for_interface {
+        match !IS_XDP && self.is_for_interface {
             true => packet.send(self.device, [words[5], words[6]]),
             false => packet.send_frame(self.device),
         }

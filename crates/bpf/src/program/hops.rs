@@ -9,7 +9,7 @@ use core::sync::atomic::Ordering::Relaxed;
 use neap_header::SEAL_MARK;
 
 use super::datagram::Datagram;
-use super::kernel::{self, Action, Packet, Stage};
+use super::kernel::{self, Action, IS_XDP, Packet, Stage};
 use super::transit::{self, DATA_PIECE, Likeness, Plan};
 use super::workspace::{MOST_COVERED, Workspace};
 use super::{Arrived, control};
@@ -27,7 +27,9 @@ const PAUSE_US: u32 = 1000;
 pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {
     let mut datagram = Datagram::new(packet);
     datagram.read()?;
-    let [4, 0, 0, 0, a, b, c, d, .., flags] = packet.get::<13>(datagram.start)? else { return None };
+    let [4, 0, 0, 0, a, b, c, d, counter @ .., flags] = packet.get::<13>(datagram.start)? else {
+        return None;
+    };
     let (index, is_last) = (u32::from_le_bytes([a, b, c, d]), flags >= 0x80);
     let built_in = kernel::built_in(index >> 20).filter(|it| it.port.load(Relaxed) == datagram.port)?;
     // Only a control message has an odd length. If it is in a run of data, it is the last.
@@ -39,7 +41,12 @@ pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Opt
     if is_last || !hop::is_hop_index(index) || loan.index() != index {
         return None;
     }
-    let arrived @ &Arrived { from, now, .. } = &Arrived::new(state, index >> 20, &datagram)?;
+    let counter = u32::from_le_bytes(counter);
+    let arrived @ &Arrived { from, now, .. } =
+        &Arrived { counter, ..Arrived::new(state, index >> 20, &datagram)? };
+    if !IS_XDP && state.has_xdp.load(Relaxed) != 0 {
+        note_seen(arrived);
+    }
     (work.passage.opening, work.passage.bytes, work.passage.longest) = ((slot, loan), 0, 0);
     if from.device != End::BUILT_IN {
         return None;
@@ -60,7 +67,7 @@ pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Opt
         work.begin_comparing();
         return packet.go_to(Stage::CheckRun);
     }
-    if work.plan.device != End::BUILT_IN {
+    if !IS_XDP && work.plan.device != End::BUILT_IN {
         note_for_interface(arrived, work)?;
     }
     match opening(built_in, work).window.try_admit(loan, front.counter)? {
@@ -95,9 +102,21 @@ pub fn to_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Optio
 /// Whether this is the first message of a key, and none has just come with another. A sender that had no key meanwhile has used
 /// WireGuard's format, and those packets may still be in the daemon's socket.
 fn follows_pause(built_in: &BuiltIn, index: u32, now: u64) -> bool {
-    let last = built_in.last_message.load(Relaxed);
-    built_in.last_message.store(u64::from(index) << 32 | now & 0xffff_ffff, Relaxed);
-    (last >> 32) as u32 != index && (now as u32).wrapping_sub(last as u32) > PAUSE_US
+    let last = built_in.last_message.0.load(Relaxed);
+    let follows = (last >> 32) as u32 != index && (now as u32).wrapping_sub(last as u32) > PAUSE_US;
+    // XDP leaves such a message to `tc`, which must come to the same answer.
+    if !(IS_XDP && follows) {
+        built_in.last_message.0.store(u64::from(index) << 32 | now & 0xffff_ffff, Relaxed);
+    }
+    follows
+}
+
+/// Tells XDP that `tc` has met the last message of this run. A control message that ends it has no such counter.
+#[inline(never)]
+fn note_seen(&Arrived { link, datagram, counter, .. }: &Arrived<'_>) {
+    let (at, length) = datagram.place(datagram.count() - 1);
+    let last = datagram.packet.get(at + 8).filter(|_| length % 2 == 0);
+    link.handover.see(last.map_or(counter, u32::from_le_bytes));
 }
 
 /// Remembers a packet that is to leave by an interface. It fails for a twin, which only the daemon can make differ.
@@ -146,14 +165,15 @@ fn plan(arrived: &Arrived<'_>, work: &mut Workspace, most: usize) -> Option<()> 
 fn prepare_leaving(&Arrived { from, datagram, now, .. }: &Arrived<'_>, work: &mut Workspace) -> Option<()> {
     let (is_from_built_in, is_to_built_in) =
         (from.device == End::BUILT_IN, work.plan.device == End::BUILT_IN);
-    // The datagrams of a run cannot change their lengths.
-    if !(is_from_built_in && is_to_built_in) && datagram.is_run() {
+    // The datagrams of a run cannot change their lengths, and XDP cannot send by an interface.
+    if !(is_from_built_in && is_to_built_in) && (IS_XDP || datagram.is_run()) {
         return None;
     }
     if !is_to_built_in {
         return is_from_built_in.then_some(());
     }
     let onto = kernel::built_in(work.plan.sender.link.into()).filter(|onto| onto.way.is_open(now))?;
+    (!IS_XDP || onto.way.takes_xdp()).then_some(())?;
     let slot = onto.sealing_now.load(Relaxed).into();
     let loan = Some(entry(&onto.sealing, slot).key.loan()).filter(|loan| loan.index() != 0)?;
     work.passage.sealing = (slot, loan);
@@ -171,7 +191,7 @@ fn conceal(onto: &BuiltIn, work: &mut Workspace, number: usize) -> Option<()> {
 fn send_one(arrived: &Arrived<'_>, work: &mut Workspace) -> Option<Action> {
     let (datagram, link) = (arrived.datagram, work.plan.sender.link.into());
     work.heads[0].step(&work.plan, arrived.from.neighbour);
-    let has_front = work.plan.device == End::BUILT_IN;
+    let has_front = IS_XDP || work.plan.device == End::BUILT_IN;
     if has_front {
         let onto = kernel::built_in(link)?;
         conceal(onto, work, 0)?;
@@ -186,7 +206,7 @@ fn send_one(arrived: &Arrived<'_>, work: &mut Workspace) -> Option<Action> {
     };
     work.frame.make_room(datagram, length)?;
     work.heads[0].write(datagram, work.frame.start(), has_front)?;
-    if length != datagram.length && length > rest_offset {
+    if !IS_XDP && length != datagram.length && length > rest_offset {
         work.write_rest(datagram, work.frame.start() + rest_offset, length - rest_offset)?;
     }
     let sum = work.heads[0].sum(has_front);
@@ -211,7 +231,7 @@ fn send(arrived: &Arrived<'_>, work: &mut Workspace, length: usize, sum: u64) ->
 fn resume<'a>(state: &'a State, datagram: &'a mut Datagram, work: &Workspace) -> Option<Arrived<'a>> {
     datagram.read()?;
     let (number, from, now) = (work.passage.link, End::unpack(work.passage.from), work.passage.now);
-    Some(Arrived { state, number, link: state.link(number)?, from, datagram, now })
+    Some(Arrived { state, number, counter: 0, link: state.link(number)?, from, datagram, now })
 }
 
 pub fn check_run(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {

@@ -6,6 +6,7 @@ use core::mem::transmute;
 use core::ptr;
 use core::sync::atomic::Ordering::Relaxed;
 
+use super::datagram::ETHERNET;
 use super::hops;
 use super::workspace::Workspace;
 use crate::built_in::BuiltIn;
@@ -13,14 +14,17 @@ use crate::records::Arrival;
 use crate::repeats::Memory;
 use crate::{LINKS, State};
 
-/// What becomes of a packet, as `tc` numbers it.
+/// Whether this is the program for XDP, which sees frames in the driver, or that for `tc`.
+pub const IS_XDP: bool = cfg!(xdp);
+
+/// What becomes of a packet, as the hook numbers it.
 #[repr(i32)]
 #[derive(Clone, Copy)]
 pub enum Action {
     /// It goes to any other programs and filters, and then into the host.
-    Next = -1,
-    Drop = 2,
-    Redirect = 7,
+    Next = if IS_XDP { 2 } else { -1 },
+    Drop = if IS_XDP { 1 } else { 2 },
+    Redirect = if IS_XDP { 4 } else { 7 },
 }
 
 /// The programs that a packet may pass through, by their places in [`WHILE_ALIVE`].
@@ -100,6 +104,7 @@ fn panic(_: &core::panic::PanicInfo<'_>) -> ! {
 }
 
 /// This is what the interfaces run. It may outlast the daemon, and then does nothing.
+#[cfg(not(xdp))]
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "classifier/neap")]
 extern "C" fn neap(packet: Packet) -> Action {
@@ -119,11 +124,18 @@ macro_rules! program {
     };
 }
 
-program!(neap_relay: super::take);
-program!(neap_from_hop: hops::from_built_in, workspace());
-program!(neap_to_hop: hops::to_built_in, workspace());
-program!(neap_check_run: hops::check_run, workspace());
-program!(neap_send_run: hops::send_run, workspace());
+#[cfg(xdp)]
+program!(neap_xdp: hops::from_built_in, workspace());
+#[cfg(not(xdp))]
+mod stages {
+    use super::*;
+
+    program!(neap_relay: super::super::take);
+    program!(neap_from_hop: hops::from_built_in, workspace());
+    program!(neap_to_hop: hops::to_built_in, workspace());
+    program!(neap_check_run: hops::check_run, workspace());
+    program!(neap_send_run: hops::send_run, workspace());
+}
 
 /// Only the start of a program calls this.
 fn workspace() -> Option<&'static mut Workspace> {
@@ -205,7 +217,8 @@ pub fn post<const ROOM: usize>(
     Some(())
 }
 
-/// The kernel's `struct __sk_buff`, as words. Offsets into the packet count from its link-layer header, if it has one.
+/// The kernel's `struct __sk_buff` or `struct xdp_md`, as words. Offsets into the packet count from its link-layer header, if
+/// it has one. XDP meets no runs and no `interface` tunnels, so what only those need is written for `tc` alone.
 #[repr(transparent)]
 #[derive(Clone, Copy)]
 pub struct Packet(*mut u32);
@@ -230,13 +243,17 @@ impl Packet {
     }
 
     pub fn length(self) -> usize {
-        self.field(0) as usize
+        // SAFETY: `bpf_xdp_get_buff_len` takes the context.
+        if IS_XDP { unsafe { helper!(188(self.0)) as usize } } else { self.field(0) as usize }
     }
 
     /// Whether it is IPv4 rather than IPv6. It fails for all else, and for a VLAN on top of this interface.
     pub fn is_ipv4(self) -> Option<bool> {
-        let protocol = u16::from_be(self.field(4) as u16);
-        (matches!(protocol, IPV4 | IPV6) && self.field(5) == 0).then_some(protocol == IPV4)
+        let (protocol, has_vlan) = match IS_XDP {
+            true => (u16::from_be_bytes(self.get(ETHERNET - 2)?), false),
+            false => (u16::from_be(self.field(4) as u16), self.field(5) != 0),
+        };
+        (matches!(protocol, IPV4 | IPV6) && !has_vlan).then_some(protocol == IPV4)
     }
 
     /// Ends this program, and runs another in its place. It returns only if that has not been loaded, or the daemon has died.
@@ -252,20 +269,26 @@ impl Packet {
 
     /// The length of each datagram if it is a run of several, and otherwise zero.
     pub fn stride(self) -> usize {
-        self.field(44) as usize
+        if IS_XDP { 0 } else { self.field(44) as usize }
     }
 
     /// Gives a number under 2³² back, as one that neither the compiler nor the verifier knows anything of. The verifier
     /// follows the rest of the program anew for each range that it has found a length to lie in.
     pub fn hide(self, number: usize) -> usize {
+        if IS_XDP {
+            // It has no field to write. But the verifier does not know that two reads of the queue's number are alike.
+            return (number as u32 ^ self.field(4) ^ self.field(4)) as usize;
+        }
         // SAFETY: that is the field `cb`, which is there for programs to use.
         unsafe { self.0.add(12).write_volatile(number as u32) };
         self.field(12) as usize
     }
 
     pub fn set_mark(self, mark: u32) {
-        // SAFETY: that is the field `mark`, which this kind of program may write.
-        unsafe { self.0.add(2).write_volatile(mark) }
+        if !IS_XDP {
+            // SAFETY: that is the field `mark`, which this kind of program may write.
+            unsafe { self.0.add(2).write_volatile(mark) }
+        }
     }
 
     /// Whether the interface vouches for the checksum, as WireGuard does.
@@ -276,30 +299,59 @@ impl Packet {
 
     /// Reads the start of the IP header. It fails for bytes that lie in another buffer than that, as a run's payload does.
     pub fn load_network<const N: usize>(self, into: &mut [u8; N]) -> Option<()> {
+        if IS_XDP {
+            return self.get(ETHERNET).map(|bytes| *into = bytes);
+        }
         // SAFETY: `bpf_skb_load_bytes_relative` writes so many bytes.
         succeeded(unsafe { helper!(68(self.0, 0, into.as_mut_ptr(), N, 1)) })
+    }
+
+    /// # Safety
+    /// There must be room for so many bytes.
+    unsafe fn copy_out(self, offset: usize, into: *mut u8, length: usize) -> Option<()> {
+        // SAFETY: `bpf_xdp_load_bytes` and `bpf_skb_load_bytes` write no more. Both reach all buffers of a jumbo frame.
+        succeeded(unsafe {
+            if IS_XDP {
+                helper!(189(self.0, offset, into, length))
+            } else {
+                helper!(26(self.0, offset, into, length))
+            }
+        })
+    }
+
+    /// # Safety
+    /// There must be so many bytes.
+    unsafe fn copy_in(self, offset: usize, from: *const u8, length: usize) -> Option<()> {
+        // SAFETY: `bpf_xdp_store_bytes` and `bpf_skb_store_bytes` read no more.
+        succeeded(unsafe {
+            if IS_XDP {
+                helper!(190(self.0, offset, from, length))
+            } else {
+                helper!(9(self.0, offset, from, length, 0))
+            }
+        })
     }
 
     /// Reads `length` bytes, or as many as there is room for. It fails for none.
     pub fn load<T: Number>(self, offset: usize, into: &mut [T], length: usize) -> Option<()> {
         let (room, into) = (size_of_val(into), into.as_mut_ptr());
         let last = self.hide(length.min(room).wrapping_sub(1));
-        // SAFETY: `bpf_skb_load_bytes` writes so many bytes, which fit, and any are valid in numbers.
-        (last < room).then(|| succeeded(unsafe { helper!(26(self.0, offset, into, last + 1)) }))?
+        // SAFETY: so many bytes fit, and any are valid in numbers.
+        (last < room).then(|| unsafe { self.copy_out(offset, into.cast(), last + 1) })?
     }
 
     /// Writes `length` bytes of these words, after the first `skip`.
     pub fn store_words(self, offset: usize, words: &[u64], skip: usize, length: usize) -> Option<()> {
         let (from, last) = (words.as_ptr().wrapping_byte_add(skip), self.hide(length.wrapping_sub(1)));
         let fits = last < size_of_val(words) - skip;
-        // SAFETY: `bpf_skb_store_bytes` only reads so many bytes, which the words have.
-        fits.then(|| succeeded(unsafe { helper!(9(self.0, offset, from, last + 1, 0)) }))?
+        // SAFETY: the words have so many bytes.
+        fits.then(|| unsafe { self.copy_in(offset, from.cast(), last + 1) })?
     }
 
     pub fn get<const N: usize>(self, offset: usize) -> Option<[u8; N]> {
         let mut bytes = [0; N];
-        // SAFETY: `bpf_skb_load_bytes` writes so many bytes.
-        succeeded(unsafe { helper!(26(self.0, offset, bytes.as_mut_ptr(), N)) }).map(|()| bytes)
+        // SAFETY: there is room for so many bytes.
+        unsafe { self.copy_out(offset, bytes.as_mut_ptr(), N) }.map(|()| bytes)
     }
 
     /// Makes the first so many bytes writable, at one go.
@@ -309,8 +361,8 @@ impl Packet {
     }
 
     pub fn store<const N: usize>(self, offset: usize, bytes: &[u8; N]) -> Option<()> {
-        // SAFETY: `bpf_skb_store_bytes` only reads so many bytes.
-        succeeded(unsafe { helper!(9(self.0, offset, bytes.as_ptr(), N, 0)) })
+        // SAFETY: there are so many bytes.
+        unsafe { self.copy_in(offset, bytes.as_ptr(), N) }
     }
 
     /// Adds changes to the UDP checksum at this offset. A checksum that is left for a device to finish covers only the
@@ -332,8 +384,11 @@ impl Packet {
 
     /// Makes room for the other IP version's header, behind the Ethernet header. The UDP header stays where it is.
     pub fn change_version(self, protocol: u16) -> Option<()> {
-        // SAFETY: `bpf_skb_change_proto` moves the packet, to which the program holds no pointers.
-        succeeded(unsafe { helper!(31(self.0, protocol.to_be(), 0)) })
+        let shorter_by: isize = if protocol == IPV4 { 20 } else { -20 };
+        // SAFETY: `bpf_xdp_adjust_head` and `bpf_skb_change_proto` move the packet, to which the program holds no pointers.
+        succeeded(unsafe {
+            if IS_XDP { helper!(44(self.0, shorter_by)) } else { helper!(31(self.0, protocol.to_be(), 0)) }
+        })
     }
 
     /// Cuts the packet short, or adds zeros.

@@ -7,6 +7,10 @@
 //! call each other. Together with any one of them, the main function must stay within that. Linux 6.6 rounds
 //! each of the two up to a multiple of 32 bytes, and the newest kernels do not check, so a test of `neap-relay` does.
 //! What concerns built-in tunnels is in further programs, the [stages](kernel::Stage), which a node may do without.
+//!
+//! The program for XDP is the stage that takes hop messages. It relays those that leave by a card that XDP can send by, and
+//! passes all else on to the program for `tc`, which then deals with it as ever.
+#![cfg_attr(xdp, allow(dead_code))]
 
 mod control;
 mod datagram;
@@ -28,6 +32,8 @@ use crate::{End, Link, State};
 struct Arrived<'a> {
     state: &'a State,
     number: u32,
+    /// The lower half of its counter, if it is a hop message.
+    counter: u32,
     link: &'a Link,
     from: End,
     datagram: &'a Datagram,
@@ -39,7 +45,15 @@ impl<'a> Arrived<'a> {
     fn new(state: &'a State, number: u32, datagram: &'a Datagram) -> Option<Self> {
         let link = state.link(number)?;
         let now = (kernel::boot_time_ns() / 1000).wrapping_add_signed(state.clock_lead_us.load(Relaxed));
-        Some(Self { state, number, link, from: End::unpack(link.inbound.load(Relaxed)), datagram, now })
+        Some(Self {
+            state,
+            number,
+            counter: 0,
+            link,
+            from: End::unpack(link.inbound.load(Relaxed)),
+            datagram,
+            now,
+        })
     }
 }
 

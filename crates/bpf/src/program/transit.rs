@@ -8,7 +8,7 @@ use neap_header::step::{self, Hop, Routes, Transit};
 use neap_header::{COPY_OPTION, EMPTY_SLOT, Fixed, Rule, WORD, ecn};
 
 use super::datagram::{Aligned, Datagram, difference, narrow};
-use super::kernel::{self, Action, Stage};
+use super::kernel::{self, Action, IS_XDP, Stage};
 use super::{Arrived, senders};
 use crate::records::Sender;
 use crate::repeats::Fingerprint;
@@ -161,7 +161,10 @@ pub fn take(arrived: &Arrived<'_>) -> Option<Action> {
 
 /// Has all of the link's packets follow this one to the daemon.
 #[inline(never)]
-pub fn divert_all(&Arrived { link, now, .. }: &Arrived<'_>) {
+pub fn divert_all(&Arrived { link, counter, now, .. }: &Arrived<'_>) {
+    if IS_XDP {
+        return link.handover.pass(counter, None);
+    }
     link.unknown.note(now, Diversion::longest(now));
     link.diverted.note(now, Diversion::longest(now));
 }
@@ -181,19 +184,22 @@ fn read_fixed(arrived: &Arrived<'_>) -> Option<Fixed> {
 }
 
 /// Whether the datagram goes to the daemon, because it `needs_daemon` or because an earlier one of its flow is still there.
+/// XDP leaves such a datagram to `tc`, which finds that out for itself.
 #[inline(never)]
 pub fn must_follow(
-    &Arrived { state, link, from, datagram, now, .. }: &Arrived<'_>,
+    &Arrived { state, link, counter, from, datagram, now, .. }: &Arrived<'_>,
     fixed: &Fixed,
     needs_daemon: bool,
 ) -> bool {
+    let key = mix(from.pack()) ^ u64::from(fixed.dest());
+    let of_flow = mix(mix(u64::from(fixed.flow().hash) << 48 ^ key));
+    let handed_over = entry(&state.handed_over, of_flow);
+    let needs_daemon = needs_daemon || IS_XDP && link.handover.is_behind(counter, handed_over);
     let caught_up = link.caught_up.load(Relaxed);
     if !needs_daemon && link.diverted.lasts_until(caught_up) <= now {
         return false;
     }
-    let key = mix(from.pack()) ^ u64::from(fixed.dest());
-    let way = entry(&state.ways, mix(mix(key)));
-    let flow = entry(&state.flows, mix(mix(u64::from(fixed.flow().hash) << 48 ^ key)));
+    let (way, flow) = (entry(&state.ways, mix(mix(key))), entry(&state.flows, of_flow));
     let (own, ahead) = if datagram.is_run() { (&way.runs, &way.all) } else { (flow, &way.runs) };
     // Those that follow hold up only their own flows, so a link is soon back in the kernel however busy it is.
     let until = match needs_daemon {
@@ -202,7 +208,9 @@ pub fn must_follow(
             [own, ahead, &link.unknown].map(|it| it.lasts_until(caught_up)).into_iter().fold(0, u64::max)
         }
     };
-    if until > now {
+    if until > now && IS_XDP {
+        link.handover.pass(counter, Some(handed_over));
+    } else if until > now {
         _ = [own, &way.all, &link.diverted].map(|it| it.note(now, until));
     }
     until > now
@@ -378,7 +386,10 @@ pub fn count(arrived: &Arrived<'_>, plan: &Plan, onto: &Link, bytes: usize, long
         [packets, bytes as u64 + packets * overhead as u64]
     });
     link.relayed_in.add(came);
-    onto.relayed_out.add(count);
+    onto.relayed_out.0.add(count);
+    if !IS_XDP && state.has_xdp.load(Relaxed) != 0 {
+        link.relayed_behind_xdp.add(came);
+    }
     if u16::from_be_bytes(plan.slot) != EMPTY_SLOT {
         link.detoured.fetch_add(packets, Relaxed);
     }

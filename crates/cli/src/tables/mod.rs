@@ -67,9 +67,14 @@ pub fn status(status: &Status) -> String {
         (relay.tunnels > 0).then_some(("kernel relays", in_kernel)).into_iter().chain(reasons)
     });
     let xdp = status.xdp.iter().flat_map(|xdp| {
-        let tunnels =
-            ("xdp", format!("tunnels that send by it: {}; that receive: {}", xdp.sending, xdp.receiving));
-        [tunnels].into_iter().chain(xdp.problems.iter().map(|problem| ("on sockets", problem.clone())))
+        let tunnels = (
+            "xdp",
+            format!(
+                "tunnels that send by it: {}; that receive: {}; {} packets so far",
+                xdp.sending, xdp.receiving, xdp.packets
+            ),
+        );
+        [tunnels].into_iter().chain(xdp.problems.iter().map(|problem| ("not by xdp", problem.clone())))
     });
     let found = status.found.map(|it| ("found tunnels", format!("{}, of at most {}", it.tunnels, it.most)));
     let node = format!("{} (id {})", Plain(&status.name), status.id);

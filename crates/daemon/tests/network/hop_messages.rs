@@ -17,6 +17,11 @@ pub enum Kind {
 impl World {
     /// A running fleet that seals, and replaces its keys every five seconds.
     pub fn sealed(nodes: usize, tunnels: &[(usize, usize, Kind)]) -> Self {
+        Self::sealed_with(nodes, tunnels, |_| {})
+    }
+
+    /// The same, with `prepare` called just before the daemons start.
+    pub fn sealed_with(nodes: usize, tunnels: &[(usize, usize, Kind)], prepare: impl FnOnce(&Self)) -> Self {
         let mut world = Self::new(nodes, &[]);
         let [key, file, out] = ["key", "inventory", "out"].map(|kind| world.path(0, kind));
         world.neap(1, &format!("keygen --signing {key:?}"));
@@ -48,8 +53,9 @@ impl World {
             fs::copy(out.join(format!("{node}.toml")), world.path(node, "toml")).unwrap();
             fs::create_dir(world.path(node, "state")).unwrap();
             fs::copy(out.join("fleet.policy"), world.path(node, "state").join("fleet.policy")).unwrap();
-            world.start(node);
         }
+        prepare(&world);
+        (1..=nodes).for_each(|node| world.start(node));
         world.converge();
         world
     }

@@ -144,6 +144,15 @@ fn a_paused_or_dead_daemons_kernel_relays_nothing_between_built_in_tunnels_eithe
     }
 }
 
+#[test]
+fn nor_does_its_xdp() {
+    if neap_sandbox::is_real_root() {
+        let world = World::with_xdp();
+        world.until_xdp_relays();
+        pause_and_kill_the_relay(world);
+    }
+}
+
 fn pause_and_kill_the_relay(mut world: World) {
     for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
         world.until_the_kernel_relays();

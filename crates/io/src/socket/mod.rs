@@ -1,6 +1,7 @@
-//! The default back end: UDP sockets, a TUN device, and the threads that read them. AF_XDP can be added to it.
+//! The default back end: UDP sockets, a TUN device, and the threads that read them.
 
 mod device;
+mod frame;
 mod kernel_drops;
 mod migration;
 mod output;
@@ -20,4 +21,3 @@ pub use self::device::Device;
 pub use self::output::Output;
 pub use self::sockets::Sockets;
 pub use self::worker::run;
-pub use self::xdp::supervisor::Supervisor;

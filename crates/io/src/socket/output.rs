@@ -27,29 +27,11 @@ impl Backend for Output<'_> {
         neap_sys::now()
     }
 
-    fn send(&mut self, transmit: Transmit<'_>) -> Dropped {
-        let Some(fast_path) = &self.sockets.fast_path else { return self.send_by_socket(transmit) };
-        let now = neap_sys::now();
-        let Some(rings) = fast_path.for_sending(now).filter(|_| now <= transmit.good_until) else {
-            return self.send_by_socket(transmit);
-        };
-        rings.send(now, &transmit).unwrap_or_else(|| {
-            rings.make_way(transmit.link);
-            self.send_by_socket(transmit)
-        })
-    }
-
-    fn flush(&mut self) -> Dropped {
-        self.sockets.fast_path.as_ref().map(|it| it.rings.load().flush()).unwrap_or_default()
-    }
-
     fn deliver(&mut self, frame: &[u8]) -> io::Result<()> {
         self.device.write(frame)
     }
-}
 
-impl Output<'_> {
-    fn send_by_socket(&mut self, transmit: Transmit<'_>) -> Dropped {
+    fn send(&mut self, transmit: Transmit<'_>) -> Dropped {
         let Transmit { link, path, mut runs, bytes, good_until, .. } = transmit;
         let (socket, mut dropped) = (self.sockets.get(path.socket), Dropped::default());
         let socket = socket.as_ref().expect("no socket's number falls vacant");

@@ -32,13 +32,7 @@ impl Progress {
     /// Whether everything that arrived before `time`, which is past, is counted or queued.
     /// Look at the socket first: what has left it by then was preceded by `begin`.
     pub fn has_reached(&self, time: Time, socket_was_empty: bool) -> bool {
-        self.reach(time, socket_was_empty) == time
-    }
-
-    /// The latest time up to `time` that it [has reached](Self::has_reached).
-    pub fn reach(&self, time: Time, socket_was_empty: bool) -> Time {
-        let is_idle = socket_was_empty && self.reading.load(SeqCst) == 0;
-        if is_idle { time } else { time.min(Time(self.read_until.load(SeqCst))) }
+        socket_was_empty && self.reading.load(SeqCst) == 0 || self.read_until.load(SeqCst) >= time.0
     }
 }
 

@@ -19,15 +19,9 @@ const MAY_HIDE_A_PAUSE: Span = Span::millis(25);
 
 const _: () = assert!(ALARM < u64::BITS as usize);
 
-/// A set of sources, as a bit for each. Rings are never in it, as they are asked without a system call.
+/// A set of sources, as a bit for each.
 #[derive(Clone, Copy)]
 pub struct Sources(u64);
-
-impl Sources {
-    pub fn has(self, source: usize) -> bool {
-        self.0 >> source & 1 == 1
-    }
-}
 
 impl Iterator for Sources {
     type Item = usize;

@@ -12,8 +12,6 @@ use neap_tunnel::CounterSpan;
 
 use super::shedding::Spell;
 use super::sockets::{Queue, Sockets};
-use super::xdp::fast_path::FastPath;
-use super::xdp::inlet::{Arrivals, Inlet};
 
 /// About how many datagrams and bytes to take from a socket at once. The kernel may have merged 64 into each message.
 const BATCH_DATAGRAMS: usize = 128;
@@ -23,8 +21,6 @@ const QUIET_READ: usize = 32;
 /// A read of this many bytes, in messages of this length on average, costs more to open and seal than to send.
 pub const BULK_BYTES: usize = 16 << 10;
 const BULK_MESSAGE: usize = 1000;
-/// A frame waits no longer than this for other threads to read the hellos that may have come before it.
-const WAIT_FOR_SOCKETS: Span = Span(200);
 
 /// The state of reading one receive queue.
 #[derive(Default)]
@@ -48,13 +44,12 @@ pub struct ReadState {
 #[derive(Default)]
 pub struct Buffers {
     receiver: Receiver,
-    arrivals: Arrivals,
 }
 
 /// What a read has left in the [`Buffers`].
 pub struct Read {
     pub began: Time,
-    /// It has left nothing to forward, as when rings have taken all of it.
+    /// It has found nothing to forward.
     pub is_empty: bool,
     pub is_bulk: bool,
     pub emptied: bool,
@@ -64,18 +59,12 @@ pub struct Read {
     pub until: Time,
     /// When the last of its messages arrived.
     pub latest: Time,
-    /// A socket's read has these, and a bit for each message that it has not handed to a ring.
-    socket: Option<(Clocks, u128)>,
+    clocks: Clocks,
 }
 
 impl Read {
     pub fn messages<'a>(&self, buffers: &'a mut Buffers) -> impl Iterator<Item = neap_plane::Received<'a>> {
-        let of_socket = self.socket.as_ref().map(|(clocks, kept)| {
-            let messages =
-                buffers.receiver.messages().enumerate().filter(move |(index, _)| kept >> index & 1 == 1);
-            messages.map(|(_, message)| clocks.stamped(message))
-        });
-        of_socket.into_iter().flatten().chain(buffers.arrivals.messages())
+        buffers.receiver.messages().map(|message| self.clocks.stamped(message))
     }
 }
 
@@ -86,14 +75,13 @@ impl ReadState {
         plane: &Plane,
         sockets: &Sockets,
         source: Queue,
-        Buffers { receiver, arrivals }: &mut Buffers,
+        Buffers { receiver }: &mut Buffers,
         woken: Time,
     ) -> Read {
         let (number, queue) = (source.socket(), source.index());
         let socket = sockets.get(number);
         let socket = socket.as_ref().expect("it is ready");
         sockets.progress(source.0).begin();
-        arrivals.clear();
         let (before, read_size) = (sys::now(), self.read_size.max(1));
         let emptied = receiver.receive(socket, number, queue, read_size);
         let clocks = Clocks::read(sys::unix_time, sys::now, self.empty_at);
@@ -142,69 +130,8 @@ impl ReadState {
             before,
             clocks.now,
         );
-        let kept = sockets.fast_path.as_ref().map_or(u128::MAX, |fast_path| {
-            let tunnels = &plane.snapshot.load().tunnels;
-            let hand = |it: neap_plane::Received<'_>| {
-                tunnels.claimed_by(&it.path, it.bytes).is_some_and(|tunnel| fast_path.hand(tunnel.link, &it))
-            };
-            receiver
-                .messages()
-                .enumerate()
-                .map(|(index, it)| u128::from(!hand(clocks.stamped(it))) << index)
-                .sum()
-        });
         let (is_bulk, until) = (is_bulk(bytes, waited), if emptied { before } else { latest });
-        Read {
-            began: before,
-            is_empty: kept == 0,
-            is_bulk,
-            emptied,
-            weight,
-            until,
-            latest,
-            socket: Some((clocks, kept)),
-        }
-    }
-
-    /// The same for a ring, after its `Progress` has begun. The sockets have handed on all that came before `horizon`.
-    pub fn read_ring(
-        &mut self,
-        plane: &Plane,
-        (fast_path, number, inlet): (&FastPath, usize, &Inlet),
-        Buffers { arrivals, .. }: &mut Buffers,
-        woken: Time,
-        horizon: Time,
-    ) -> Read {
-        let (before, overruns) = (sys::now(), inlet.may_be_full());
-        arrivals.clear();
-        let limit = horizon.max(Time(woken.0.saturating_sub(WAIT_FOR_SOCKETS.0)));
-        let emptied = fast_path.read(number, inlet, limit, arrivals);
-        let resumed = *self.resumed_at.get_or_insert(woken);
-        self.resumed_at.take_if(|_| emptied);
-        let (mut waited, mut oldest, mut latest, mut bytes) = (Waited::default(), before, Time(0), 0);
-        for message in arrivals.messages() {
-            (oldest, latest, bytes) = (oldest.min(message.at), message.at, bytes + message.bytes.len());
-            waited.packets += 1;
-            waited.micros += (resumed - latest).0;
-        }
-        self.shed_at = overruns.then_some(before).or(self.shed_at);
-        if let Some(at) = self.shed_at.filter(|&at| before < at + OVERRUN_TOLD_FOR) {
-            plane.note_overrun(at, arrivals.messages());
-        }
-        let sealed = arrivals.messages().filter(|it| it.path.socket != PLAIN);
-        let weight = self.counter_span.measure(sealed.flat_map(|it| it.bytes.chunks(it.stride.max(1))));
-        self.note_waits(plane, Waited { overruns: overruns.into(), ..waited }, oldest, before, before);
-        let until = if emptied { horizon } else { horizon.min(latest) };
-        Read {
-            began: before,
-            is_empty: waited.packets == 0,
-            is_bulk: is_bulk(bytes, waited),
-            emptied,
-            weight,
-            until,
-            latest,
-            socket: None,
-        }
+        Read { began: before, is_empty: waited.packets == 0, is_bulk, emptied, weight, until, latest, clocks }
     }
 
     /// For a read that lasted from `began` until `ended`.

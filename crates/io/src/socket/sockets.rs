@@ -1,15 +1,13 @@
 //! The node's UDP sockets, by the numbers that paths know them by.
 
 use std::io;
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::{ArcSwapOption, Guard};
-use neap_api::control::XdpStatus;
-use neap_config::Xdp;
-use neap_core::{LinkId, Span, Time};
+use neap_core::{LinkId, Time};
+use neap_packet::kind;
 use neap_packet::path::{PLAIN, Path, Run, SPARES};
 use neap_plane::backend::ReceiveDrops;
 use neap_plane::{Control, Plane, Tunnel};
@@ -21,15 +19,13 @@ use parking_lot::Mutex;
 use super::kernel_drops::{self, KernelDrops};
 use super::progress::Progress;
 use super::shedding::Backlogs;
-use super::xdp::fast_path::{FastPath, INLETS};
 
 pub(super) const SOCKETS: usize = SPARES.end as usize;
-/// Packets come from the sockets' queues, from the host, and from the fast path's rings. These sources are numbered in
-/// that order, and each has its own order of packets.
+/// Packets come from the sockets' queues and from the host. These sources are numbered in that order, and each has its own
+/// order of packets.
 pub(super) const HOST: usize = SOCKETS * QUEUES;
-pub(super) const FIRST_RING: usize = HOST + 1;
-pub(super) const SOURCES: usize = FIRST_RING + INLETS;
-/// Up to the host, a source's number is its token in `epoll`. This is that of all else, which only has to wake a thread.
+pub(super) const SOURCES: usize = HOST + 1;
+/// A source's number is its token in `epoll`. This is that of all else, which only has to wake a thread.
 pub(super) const ALARM: usize = HOST + 1;
 
 /// A receive queue. Those of all the sockets are numbered in a row.
@@ -59,7 +55,6 @@ pub struct Sockets {
     slots: [Slot; SOCKETS],
     /// By source.
     progress: [Progress; SOURCES],
-    pub(super) fast_path: Option<Arc<FastPath>>,
     pub(super) epoll: Epoll,
     /// Whether the queues are in it, each with its number as a [`Queue`].
     is_watched: Mutex<bool>,
@@ -74,11 +69,10 @@ fn drops(socket: &Socket) -> u64 {
 
 impl Sockets {
     /// Opens the socket for the peers that are interfaces.
-    pub fn bind(xdp: Xdp) -> io::Result<Self> {
+    pub fn bind() -> io::Result<Self> {
         let sockets = Self {
             slots: Default::default(),
             progress: std::array::from_fn(|_| Progress::default()),
-            fast_path: (xdp != Xdp::Off).then(|| FastPath::new(xdp == Xdp::Both).into()),
             is_watched: false.into(),
             epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
             alarm: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
@@ -135,46 +129,17 @@ impl Sockets {
         &self.progress[source]
     }
 
-    /// Call this before the daemon stops forwarding. The kernel takes up to a second to close the rings of a process that
-    /// has ended, and the next daemon could not start meanwhile.
-    pub fn close_fast_path(&self) {
-        self.fast_path.iter().for_each(|it| it.close(Span::secs(1)));
-    }
-
-    /// Has a sleeping thread woken while this is readable.
-    pub(super) fn wake_for(&self, ring: impl AsFd) -> io::Result<()> {
-        Ok(self.epoll.add(ring, EpollEvent::new(EpollFlags::EPOLLIN, ALARM as u64))?)
-    }
-
-    /// When a thread must take a turn for the sake of the fast path.
-    pub(super) fn due(&self) -> Time {
-        self.fast_path.as_ref().map_or(Time::NEVER, |it| it.rings.load().due())
-    }
-
-    pub(super) fn port(&self, number: u8) -> Option<u16> {
-        self.get(number).as_deref().map(Socket::port)
-    }
-
-    /// As [`Socket::sample`], for a control datagram of this tunnel.
-    pub(super) fn sample(
-        &self,
-        plane: &Plane,
-        tunnel: &Tunnel,
-        datagram: &[u8],
-        tos: u8,
-        path: &Path,
-    ) -> Option<Sample> {
-        tunnel.with_message(datagram, |message| {
+    /// As [`Socket::sample`], for a datagram of this tunnel that the neighbour takes for an answer that is cut short, and ignores.
+    pub(super) fn sample(&self, plane: &Plane, tunnel: &Tunnel, path: &Path) -> Option<Sample> {
+        tunnel.with_message(&[kind::SIZE_ANSWER], |message| {
             plane.control_sent.add(1, message.len() + path.headers());
-            self.get(path.socket).as_ref()?.sample(tunnel.link.index(), message, tos, path).ok()?
+            self.get(path.socket).as_ref()?.sample(tunnel.link.index(), message, path).ok()?
         })?
     }
 }
 
 impl Control for Sockets {
     fn send(&self, link: LinkId, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
-        // A hello counts the data before it, and the neighbour would take what it overtakes for lost.
-        self.fast_path.iter().for_each(|it| it.rings.load().make_way(link));
         let socket = self.get(path.socket);
         socket.as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(link.index(), datagram, tos, path)
     }
@@ -208,30 +173,16 @@ impl Control for Sockets {
             self.slots.iter().map(|slot| slot.drops.load(Relaxed) + present(slot)).sum(),
         );
         ReceiveDrops { overload: drops.overload, damaged: drops.damaged }
-            + self.fast_path.as_ref().map(|it| it.drops()).unwrap_or_default()
     }
 
     fn device_drops(&self, name: &str, failed_writes: u64) -> u64 {
         kernel_drops::at_device(name, failed_writes)
     }
 
-    fn xdp(&self) -> Option<XdpStatus> {
-        self.fast_path.as_ref().map(|it| it.status())
-    }
-
     fn has_read(&self, time: Time) -> bool {
-        let of_sockets =
-            self.slots.iter().zip(self.progress.chunks(QUEUES)).all(|(Slot { socket, .. }, progress)| {
-                let empty = socket.load().as_ref().map_or([true; QUEUES], |socket| socket.empty_queues());
-                progress.iter().zip(empty).all(|(progress, empty)| progress.has_reached(time, empty))
-            });
-        // The rings come second, since the sockets hand messages on to them.
-        of_sockets
-            && self.fast_path.as_ref().is_none_or(|fast_path| {
-                let inlets = &fast_path.rings.load().inlets;
-                inlets
-                    .iter()
-                    .all(|(number, it)| self.progress[FIRST_RING + number].has_reached(time, it.is_empty()))
-            })
+        self.slots.iter().zip(self.progress.chunks(QUEUES)).all(|(Slot { socket, .. }, progress)| {
+            let empty = socket.load().as_ref().map_or([true; QUEUES], |socket| socket.empty_queues());
+            progress.iter().zip(empty).all(|(progress, empty)| progress.has_reached(time, empty))
+        })
     }
 }

@@ -12,15 +12,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
+use neap_api::control::XdpStatus;
 use neap_core::{LinkId, Span, Time};
 use neap_host::{Egress, Egresses};
 use neap_packet::path::Path;
-use neap_plane::{Echo, Plane, Tunnel};
-use neap_relay::Relay;
+use neap_plane::{Plane, Tunnel};
+use neap_relay::{Program, Relay};
 use nix::poll::{PollFd, PollFlags, poll};
 
+use super::frame::{Headers, REWRITTEN};
 use super::sockets::Sockets;
-use super::xdp::frame::{Headers, REWRITTEN};
+use super::xdp::{Cards, Losses};
 
 /// How soon a tunnel that has got its first key, or has moved, is noticed.
 const TICK: Span = Span::millis(100);
@@ -45,12 +47,15 @@ struct Ways {
     checked: BTreeMap<LinkId, Checked>,
     /// Taking the program off an interface holds up all changes of routes, so one stays here for as long as it exists.
     uplinks: BTreeSet<u32>,
+    cards: Cards,
+    losses: BTreeMap<LinkId, Losses>,
 }
 
 /// There is no thread if the kernel is not to relay on built-in tunnels.
 pub fn spawn(plane: Arc<Plane>, sockets: Arc<Sockets>, relay: Arc<Relay>) -> io::Result<()> {
     if relay.has_room_for_built_in() {
-        let ways = Ways { plane, sockets, relay, checked: BTreeMap::new(), uplinks: BTreeSet::new() };
+        let (checked, uplinks, cards, losses) = Default::default();
+        let ways = Ways { plane, sockets, relay, checked, uplinks, cards, losses };
         thread::Builder::new().name("ways".into()).spawn(|| ways.run())?;
     }
     Ok(())
@@ -71,6 +76,7 @@ impl Ways {
             rest(CHECK_EVERY / 4);
             if !is_needed(&self) {
                 self.relay.set_obstacles(Vec::new());
+                self.relay.set_xdp_status(XdpStatus::default());
                 continue;
             }
             let mut follow = || {
@@ -97,6 +103,7 @@ impl Ways {
         let (has_host_changed, now, snapshot) =
             (egresses.follow()?, neap_sys::now(), self.plane.snapshot.load_full());
         let (mut former, mut obstacles) = (std::mem::take(&mut self.checked), BTreeMap::new());
+        let xdp = self.relay.program().and_then(Program::xdp_file);
         for tunnel in snapshot.tunnels.iter().filter(has_keys) {
             let (Some(built_in), Some(path), Some(session)) =
                 (self.relay.built_in(tunnel.link), tunnel.far_end, &tunnel.session)
@@ -129,11 +136,22 @@ impl Ways {
             }
             let uplink = tunnel.meter.arrives_by.load(Relaxed);
             self.uplinks.insert(uplink);
+            if xdp.is_some() {
+                let (egress, losses) = (
+                    checked.way.as_ref().ok().map(|it| it.0.device),
+                    self.losses.entry(tunnel.link).or_default(),
+                );
+                let sends = self.cards.serve(now, tunnel, losses, [Some(uplink), egress]);
+                built_in.way.device_for_xdp.store(egress.filter(|_| sends).unwrap_or(0), Relaxed);
+            }
             session.hops.set_hindered(checked.way.is_err() || self.relay.is_refused(uplink));
             self.checked.insert(tunnel.link, checked);
         }
         self.uplinks.retain(|&device| egresses.name(device).is_some());
         self.relay.set_uplinks(&self.uplinks);
+        if let Some(program) = xdp {
+            self.relay.set_xdp_status(self.cards.end_round(now, program, egresses));
+        }
         let describe = |(obstacle, count)| format!("onto {count} of the built-in tunnels: {obstacle}");
         self.relay.set_obstacles(obstacles.into_iter().map(describe).collect());
         Ok(())
@@ -147,7 +165,7 @@ impl Ways {
         port: u16,
     ) -> Result<(Egress, Headers), &'static str> {
         let egress = egresses.find(path, port)?;
-        let sample = self.sockets.sample(&self.plane, tunnel, &Echo::SILENT, 0, path);
+        let sample = self.sockets.sample(&self.plane, tunnel, path);
         Ok((egress, sample.and_then(|sample| Headers::of(&sample, &egress, path, port)).ok_or(REWRITTEN)?))
     }
 }

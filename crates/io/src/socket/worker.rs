@@ -34,15 +34,11 @@ use super::pool::{Work, WorkerPool};
 use super::ready::{self, Sleeper, Sources};
 use super::real_time::RealTime;
 use super::receive::{BULK_BYTES, Buffers, Read, ReadState};
-use super::sockets::{FIRST_RING, HOST, Queue, SOURCES, Sockets};
+use super::sockets::{HOST, Queue, SOURCES, Sockets};
 use super::timer::Timer;
-use super::xdp::fast_path::{FastPath, Rings};
 
 /// A read from the host is dealt into parts of about this many frames at the least.
 const LEAST_PART: usize = 8;
-/// On the fast path a thread gives up its core after a turn of fewer packets. It always finds a few in some ring, and the
-/// kernel's thread that fills another would wait for a whole slice. See `journal/af-xdp.md`.
-const SHORT_TURN: usize = 256;
 /// A wait for packets that ends sooner than this has found some that were there already.
 const LEAST_SLEEP: Span = Span(100);
 
@@ -86,13 +82,6 @@ struct Shared {
     pool: WorkerPool,
 }
 
-impl Shared {
-    /// When a thread must take a turn, though nothing has arrived.
-    fn due(&self) -> Time {
-        self.plane.due().min(self.sockets.due())
-    }
-}
-
 /// Forwards on this thread, and on others under load. Returns only if forwarding cannot go on.
 pub fn run(
     plane: Arc<Plane>,
@@ -129,7 +118,7 @@ pub fn run(
             sleeper.stay_awake()?;
             worker.poll()
         } else {
-            worker.turn(sys::now(), sleeper.sleep(shared.due())?, true).map(drop)
+            worker.turn(sys::now(), sleeper.sleep(shared.plane.due())?, true).map(drop)
         };
         turn.context("the TUN device was deleted")?;
     }
@@ -140,7 +129,7 @@ fn spawn(shared: &Arc<Shared>, rank: usize) -> bool {
     let help = move || {
         let mut worker = Worker::new(&shared, rank);
         let park = || {
-            shared.timer.ring_by(shared.due());
+            shared.timer.ring_by(shared.plane.due());
             shared.pool.park(rank)
         };
         while shared.pool.polls(rank) || park() {
@@ -206,7 +195,7 @@ impl<'a> Worker<'a> {
     fn poll(&mut self) -> io::Result<()> {
         let Shared { sockets, device, .. } = &**self.shared;
         let handled = self.turn(sys::now(), ready::now(sockets, device.as_fd()), false)?;
-        if handled.is_none_or(|packets| packets < SHORT_TURN && sockets.fast_path.is_some()) {
+        if handled.is_none() {
             // Any program that wants this core has more use for it.
             thread::yield_now();
         }
@@ -216,7 +205,7 @@ impl<'a> Worker<'a> {
     /// Reads the sources that were ready when they were `asked`, and counts the packets if there was any work. Only the
     /// first thread `waits` for a source, when none polls.
     fn turn(&mut self, asked: Time, ready: Sources, waits: bool) -> io::Result<Option<usize>> {
-        let Shared { plane, sockets, pool, .. } = &**self.shared;
+        let Shared { plane, pool, .. } = &**self.shared;
         let woken = sys::now();
         self.fell_asleep = (waits && woken - asked >= LEAST_SLEEP).then_some(asked);
         self.overslept = Span::ZERO;
@@ -228,21 +217,9 @@ impl<'a> Worker<'a> {
             self.record(woken, packets, false);
         }
         let (rank, threads, mut has_read) = (self.rank, pool.threads(), false);
-        let fast_path = sockets.fast_path.as_deref().map(|it| (it, it.rings.load()));
-        // Rings are read only as far as the sockets have been, so the sockets are then every thread's first duty.
-        let has_inlets = fast_path.as_ref().is_some_and(|(_, rings)| !rings.inlets.is_empty());
-        let is_own = |&source: &usize| owner(source, threads) == rank || has_inlets && source < HOST;
+        let is_own = |&source: &usize| owner(source, threads) == rank;
         for source in ready.filter(is_own) {
             has_read |= self.read(source, waits, woken)?;
-        }
-        if let Some((fast_path, rings)) = fast_path {
-            if rings.inlets.iter().any(|(_, inlet)| !inlet.is_empty()) {
-                self.finish_gathering();
-                let reach = |source| sockets.progress(source).reach(asked, !ready.has(source));
-                let horizon = (0..HOST).map(reach).fold(asked, Time::min);
-                has_read |= self.read_rings(fast_path, &rings, waits, woken, horizon);
-            }
-            plane.totals.add(rings.flush());
         }
         for source in ready.filter(|source| !is_own(source)) {
             has_read = has_read || self.read(source, waits, woken)?;
@@ -309,41 +286,6 @@ impl<'a> Worker<'a> {
         }
         self.take(source, state, &read);
         Ok(true)
-    }
-
-    /// Reads its own rings, or else one of another thread's. Says whether it has read any.
-    fn read_rings(
-        &mut self,
-        fast_path: &FastPath,
-        rings: &Rings,
-        waits: bool,
-        woken: Time,
-        horizon: Time,
-    ) -> bool {
-        let Shared { plane, sockets, pool, .. } = &**self.shared;
-        let (rank, threads, mut has_read) = (self.rank, pool.threads(), false);
-        for is_own in [true, false] {
-            for (number, inlet) in &rings.inlets {
-                let source = FIRST_RING + number;
-                if (number % threads == rank) == is_own
-                    && (is_own || !has_read)
-                    && !inlet.is_empty()
-                    && let Some(mut state) = self.claim(source, waits)
-                {
-                    sockets.progress(source).begin();
-                    let read = state.read_ring(
-                        plane,
-                        (fast_path, *number, inlet),
-                        &mut self.buffers,
-                        woken,
-                        horizon,
-                    );
-                    self.take(source, state, &read);
-                    has_read |= !read.is_empty;
-                }
-            }
-        }
-        has_read
     }
 
     /// Call this before the source is free again, so that batches take their snapshots in the order of reading.
@@ -432,7 +374,7 @@ impl<'a> Worker<'a> {
         Ok(true)
     }
 
-    /// Forwards what has just been read from a socket or a ring.
+    /// Forwards what has just been read from a socket.
     fn take(&mut self, source: usize, state: MutexGuard<'a, ReadState>, read: &Read) {
         let Shared { plane, sockets, sources, pool, .. } = &**self.shared;
         let buffer = &sources[source].under_way;

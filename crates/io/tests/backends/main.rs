@@ -6,7 +6,6 @@ mod memory;
 mod rig;
 mod socket;
 mod suite;
-mod xdp;
 
 macro_rules! suite {
     ($module:ident, $rig:ty) => {
@@ -33,4 +32,3 @@ macro_rules! suite {
 
 suite!(in_memory, crate::memory::InMemory);
 suite!(on_sockets, crate::socket::OnSockets);
-suite!(on_xdp, crate::xdp::OnXdp);

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use neap_config::{PORT, Xdp};
+use neap_config::PORT;
 use neap_core::Span;
 use neap_io::socket::{self, Device, Output, Sockets};
 use neap_packet::path::{PLAIN, Path};
@@ -84,8 +84,8 @@ fn neighbour(node: u16) -> Result<UdpSocket> {
     Ok(socket)
 }
 
-impl OnSockets {
-    pub fn with(xdp: Xdp) -> Self {
+impl Rig for OnSockets {
+    fn new() -> Self {
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
         let make = || -> Result<_> {
             let (neighbours, device) =
@@ -96,17 +96,11 @@ impl OnSockets {
             let local = Some(*link_local(1, "to2")?.ip());
             let far_ends = [link_local(2, "to2")?, link_local(3, "to3")?]
                 .map(|it| Path { local, ..Path::to(it, PLAIN) });
-            Ok((neighbours, device, program, far_ends, Arc::new(Sockets::bind(xdp)?)))
+            Ok((neighbours, device, program, far_ends, Arc::new(Sockets::bind()?)))
         };
         let (neighbours, device, program, far_ends, sockets) = make().unwrap();
         let node = Node::new(neap_sys::now(), sockets.clone(), far_ends);
         Self { node, sockets, device, program, neighbours }
-    }
-}
-
-impl Rig for OnSockets {
-    fn new() -> Self {
-        Self::with(Xdp::Off)
     }
 
     fn start(&mut self) {

@@ -115,7 +115,6 @@ pub fn no_data_leaves_after_its_time<R: Rig>() {
     let send = |bytes, good_until| {
         let (mut backend, packets) = (rig.backend(), &[0, 1, 2]);
         backend.send(Transmit { link: LinkId(0), path: &path, runs, bytes, packets, good_until })
-            + backend.flush()
     };
     assert_eq!(send(b"late", Time(rig.now().0 - 1)), Dropped { late: 3, ..Dropped::default() });
     assert_eq!(send(b"good", Time::NEVER), Dropped::default());

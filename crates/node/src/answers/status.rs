@@ -104,7 +104,7 @@ impl View<'_> {
             unsealed: faults.unsealed,
             kernel_relay: self.cx.plane.kernel_relay.lock().clone(),
             found: self.finding.status(&self.cx.config),
-            xdp: self.cx.plane.xdp(),
+            xdp: self.cx.plane.xdp.lock().clone(),
             conflicts,
             transit: table.transit(),
             never_transit: !self.cx.config.transit,

@@ -7,7 +7,7 @@ use neap_core::wire::Pause;
 use neap_core::{LinkId, Span, Time};
 use neap_packet::path::Path;
 use neap_packet::{ecn, kind, sizing};
-use neap_plane::{Echo, Envelope, MarkTests, RunTest};
+use neap_plane::{Envelope, MarkTests, RunTest};
 use neap_tunnel::Verdict;
 
 use super::peer::{SMALLEST_LIMIT, Way};
@@ -80,7 +80,8 @@ impl Peers {
 
     fn dispatch(&mut self, cx: &mut Context, now: Time, envelope: Envelope, datagram: &[u8]) {
         let Envelope { link, arrival, .. } = envelope;
-        let answers = if Echo::is_probe(datagram) { &mut self.echo_answers } else { &mut self.size_answers };
+        let is_echo = matches!(datagram, [kind::SIZE_PROBE, _, 0, 2 | 3]);
+        let answers = if is_echo { &mut self.echo_answers } else { &mut self.size_answers };
         if datagram.first() == Some(&kind::SIZE_PROBE) && !answers.allow(now) {
             return;
         }
@@ -90,7 +91,6 @@ impl Peers {
             (Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)), Some((dialer, guard))) => {
                 dialer.agree_on_data_keys(now, guard, envelope.keys, datagram)
             }
-            _ if Echo::is_answer(datagram) => return peer.meter.echoes.note(datagram),
             _ if MarkTests::is_answer(datagram) => return self.take_mark_answer(cx, now, link, datagram),
             _ if RunTest::is_answer(datagram) => return self.take_run_answer(cx, now, link, datagram),
             (Some(&kind::SIZE_ANSWER), _) => return self.take_size_answer(cx, now, link, datagram),

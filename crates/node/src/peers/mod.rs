@@ -36,7 +36,7 @@ use crate::saved::SavedPeers;
 /// The node answers so many size probes at once, and then one in each interval, whatever its neighbours ask.
 const SIZE_ANSWERS_AT_ONCE: u64 = 400;
 const SIZE_ANSWER_EVERY: Span = Span::millis(5);
-/// Every neighbour may test its fast path once a second, which must not use up the answers to real size probes.
+/// Every neighbour of version 0.4.1 may test its AF_XDP once a second, which must not use up the answers to real size probes.
 const ECHO_ANSWER_EVERY: Span = Span(200);
 /// The same for the node's own tries of TOS values, each of which is one or two tiny probes.
 const MARK_TRIES_AT_ONCE: u64 = 200;

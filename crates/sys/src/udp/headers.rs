@@ -141,8 +141,8 @@ pub(super) fn send_one(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path
 }
 
 /// The same, with a request for timestamps as the datagram enters its device's queue, and as a driver takes it.
-pub(super) fn send_stamped(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
-    let run = Run { tos, hop_limit: None, stride: datagram.len(), bytes: 0..datagram.len() };
+pub(super) fn send_stamped(socket: &UdpSocket, datagram: &[u8], path: &Path) -> io::Result<()> {
+    let run = Run { tos: 0, hop_limit: None, stride: datagram.len(), bytes: 0..datagram.len() };
     let ask = |header: &mut _| {
         append(
             header,

@@ -213,13 +213,13 @@ impl Socket {
     }
 
     /// Sends a short datagram as the tunnel's data would be, and gives the frame that the kernel made of it.
-    pub fn sample(&self, tunnel: usize, datagram: &[u8], tos: u8, path: &Path) -> io::Result<Option<Sample>> {
+    pub fn sample(&self, tunnel: usize, datagram: &[u8], path: &Path) -> io::Result<Option<Sample>> {
         self.with_socket(Some(tunnel), path, |outlet| {
             // A frame that came back late would keep a receive queue looking ready.
             if std::ptr::eq(outlet, &self.queues[0]) {
                 Ok(None)
             } else {
-                sample::send(outlet, datagram, tos, path)
+                sample::send(outlet, datagram, path)
             }
         })
     }

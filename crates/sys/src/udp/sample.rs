@@ -20,14 +20,14 @@ pub struct Sample {
 
 /// Sends a short datagram. There is no sample unless it reached a device at once, with its payload as it was, and was
 /// not rewritten there.
-pub(super) fn send(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path) -> io::Result<Option<Sample>> {
+pub(super) fn send(socket: &UdpSocket, datagram: &[u8], path: &Path) -> io::Result<Option<Sample>> {
     let with_device = TimestampingFlag::from_bits_retain(libc::SOF_TIMESTAMPING_OPT_CMSG);
     setsockopt(socket, sockopt::Timestamping, &with_device)?;
     setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &true)
         .or_else(|_| setsockopt(socket, sockopt::Ipv4PacketInfo, &true))?;
     let mut frame = [0; 256];
     while next_frame(socket, &mut frame).is_some() {}
-    send_stamped(socket, datagram, tos, path)?;
+    send_stamped(socket, datagram, path)?;
     // Where devices are stacked, the first frame is that of the topmost.
     let sample = next_frame(socket, &mut frame).and_then(|(length, device)| {
         Some(Sample { device: device?, headers: frame[..length].strip_suffix(datagram)?.into() })

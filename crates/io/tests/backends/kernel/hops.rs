@@ -29,7 +29,7 @@ impl Kernel {
 
 #[test]
 fn a_run_of_any_length_is_relayed_whole_over_either_ip_version_and_counted() {
-    Kernel::test(|mut kernel, table| {
+    Kernel::test_both(|kernel, table| {
         kernel.catch_up();
         let (mut packets, mut bytes) = (0, 0);
         for (count, link) in (2..=64).flat_map(|count| [(count, 3), (count, 4)]) {
@@ -90,7 +90,7 @@ fn a_run_with_one_odd_message_goes_to_the_daemon_untouched_and_later_packets_fol
 
 #[test]
 fn nothing_overtakes_a_piece_or_what_came_before_a_key_and_a_hello_counts_the_data_before_it() {
-    Kernel::test(|mut kernel, table| {
+    Kernel::test_both(|kernel, table| {
         let (link, packet) = (&kernel.state.links[2], sealed(table, 15, 1, 40));
         let catch_up = || {
             std::thread::sleep(std::time::Duration::from_millis(2));
@@ -118,7 +118,7 @@ fn nothing_overtakes_a_piece_or_what_came_before_a_key_and_a_hello_counts_the_da
 
 #[test]
 fn nothing_is_relayed_without_a_lease_a_fresh_way_and_keys_or_from_another_port() {
-    Kernel::test(|mut kernel, table| {
+    Kernel::test_both(|kernel, table| {
         kernel.catch_up();
         let (packet, onto) = (sealed(table, 15, 1, 40), kernel.director.relay().built_in(LinkId(3)).unwrap());
         let mut to_other_port = frame(2, 0, &kernel.message(&packet));
@@ -149,5 +149,49 @@ fn nothing_is_relayed_without_a_lease_a_fresh_way_and_keys_or_from_another_port(
                 .chain(onto.opening.iter().map(|it| &it.key))
                 .all(|it| it.loan().index() == 0)
         );
+    });
+}
+
+#[test]
+fn xdp_overtakes_nothing_that_is_on_its_way_to_tc_and_a_hello_counts_what_either_has_relayed_before_it() {
+    Kernel::test(|mut kernel, table| {
+        kernel.catch_up();
+        let (link, way) = (&kernel.state.links[2], &kernel.director.relay().built_in(LinkId(3)).unwrap().way);
+        let [first, second, other, third, piece, fourth, fifth] = [1, 1, 2, 1, 0, 2, 2].map(|flow| {
+            let datagram = if flow == 0 { vec![DATA_PIECE; 60] } else { sealed(table, 15, flow, 40) };
+            frame(2, 0, &kernel.message(&datagram))
+        });
+        let hello = [&[4, 0, 0, 0, 0, 0, 0x20, 0][..], &[7; 57]].concat();
+        way.device_for_xdp.store(0, Relaxed);
+        assert_eq!(kernel.run_xdp(&first), None);
+        way.device_for_xdp.store(UPLINK, Relaxed);
+        let in_driver = [&second, &frame(2, 0, &hello), &other];
+        assert_eq!(in_driver.map(|frame| kernel.run_xdp(frame).is_some()), [false, false, true]);
+        let behind = [&first, &second, &frame(2, 0, &hello)];
+        assert_eq!(behind.map(|frame| kernel.run(2, frame, 0).0), [REDIRECT, REDIRECT, NEXT]);
+        assert!(kernel.run_xdp(&third).is_some());
+        assert_eq!((link.relayed_before(&hello)[0], link.relayed_in.get()[0]), (2, 4));
+
+        assert_eq!([&piece, &fourth].map(|frame| kernel.run_xdp(frame)), [None, None]);
+        assert_eq!([&piece, &fourth].map(|frame| kernel.run(2, frame, 0).0), [NEXT, REDIRECT]);
+        assert!(kernel.run_xdp(&fifth).is_some());
+    });
+}
+
+#[test]
+fn a_jumbo_frame_is_relayed_whole_and_damage_at_its_end_is_seen() {
+    Kernel::test(|mut kernel, table| {
+        kernel.catch_up();
+        kernel.state.links.iter().for_each(|link| link.limit.store(9000, Relaxed));
+        for (size, dest) in (3000..8900).step_by(37).flat_map(|size| [(size, 15), (size, 16)]) {
+            let datagram = sealed(table, dest, 1, size);
+            let mut frame = frame(2, 0, &kernel.message(&datagram));
+            let last = frame.len() - 17;
+            frame[last] ^= 1;
+            assert_eq!(kernel.run_xdp(&frame), None);
+            frame[last] ^= 1;
+            let out = kernel.run_xdp(&frame).unwrap();
+            assert_eq!(kernel.opened(sent(&out, 0))[0].0.bytes[HEADER..], datagram[HEADER..]);
+        }
     });
 }

@@ -24,12 +24,14 @@ use crate::socket::shell;
 
 /// The node under test is number 1. Its link `n` leads to node `n + 2`, and that to node `n + 12`. One more link is down.
 const LINKS: u16 = 5;
-const ROOM: Room = Room { built_in: 8, interfaces: 8 };
+const ROOM: Room = Room { built_in: 8, interfaces: 8, xdp: true };
 const LIMIT: usize = 700;
 const NEXT: u32 = u32::MAX;
 const DROP: u32 = 2;
 const REDIRECT: u32 = 7;
 const METERED: u16 = 1;
+const XDP_PASS: u32 = 2;
+const XDP_REDIRECT: u32 = 4;
 
 fn table() -> Table {
     let ends = (0..LINKS).flat_map(|link| [(1, link + 2), (link + 2, link + 12)]);
@@ -79,6 +81,9 @@ fn plane(table: &Table, neighbours: &[Neighbour], io: Arc<Memory>, mail: Arc<Mai
 /// The kernel's relay, with a plane of its own.
 struct Kernel {
     hook: Hook,
+    /// Single datagrams of built-in tunnels meet XDP first.
+    has_xdp: bool,
+    relayed_by_xdp: u64,
     state: &'static neap_bpf::State,
     director: Director,
     plane: Arc<Plane>,
@@ -105,12 +110,33 @@ impl Kernel {
             let (state, plane) = (program.state, plane(&table, &neighbours, io.clone(), mail.clone()));
             let mut director = Director::new(Relay::new(plane.clone(), Some(Ok(program))).into());
             director.renew(neap_sys::now(), Span::secs(3600));
-            let mut kernel = Self { hook, state, director, plane, io, mail, neighbours };
+            let mut kernel = Self {
+                hook,
+                has_xdp: false,
+                relayed_by_xdp: 0,
+                state,
+                director,
+                plane,
+                io,
+                mail,
+                neighbours,
+            };
             (0..=LINKS).for_each(|link| kernel.connect(link));
             test(kernel, &table);
             Ok(())
         };
         Namespace::new().unwrap().within(work).unwrap();
+    }
+
+    /// Runs a test with `tc` alone, and again with XDP in front of it.
+    fn test_both(test: impl Fn(&mut Self, &Table) + Sync) {
+        for has_xdp in [false, true] {
+            Self::test(|mut kernel, table| {
+                kernel.has_xdp = has_xdp;
+                test(&mut kernel, table);
+                assert_eq!(kernel.relayed_by_xdp > 0, has_xdp);
+            });
+        }
     }
 
     /// Does what the link's first packets and the daemon's other threads would.
@@ -122,6 +148,7 @@ impl Kernel {
         }
         let way = &self.director.relay().built_in(LinkId(link)).unwrap().way;
         way.open(way.wanted.load(Relaxed), UPLINK, &way_to(link), u64::MAX);
+        way.device_for_xdp.store(UPLINK, Relaxed);
         assert!(!self.relays(link, &neighbour.message(&[0xc0; 30], 11, false)));
     }
 
@@ -142,6 +169,13 @@ impl Kernel {
 
     /// Gives the program's verdict, and the frame after it. A `stride` makes the frame a run.
     fn run(&mut self, link: u16, frame: &[u8], stride: usize) -> (u32, Vec<u8>) {
+        if self.has_xdp
+            && stride == 0
+            && is_built_in(link)
+            && let Some(out) = self.run_xdp(frame)
+        {
+            return (REDIRECT, out);
+        }
         let (mut context, mut out) = ([0_u32; 48], vec![0; frame.len() + 100]);
         (context[10], context[44]) = (device(link), stride as u32);
         let context = context.map(u32::to_ne_bytes);
@@ -149,6 +183,20 @@ impl Kernel {
             neap_sys::bpf::test_run(self.hook.entry_file(), frame, context.as_flattened(), &mut out).unwrap();
         out.truncate(length);
         (verdict, out)
+    }
+
+    /// Gives the frame that XDP sends, unless it passes this one on as it is.
+    fn run_xdp(&mut self, frame: &[u8]) -> Option<Vec<u8>> {
+        let (program, mut out) =
+            (self.director.relay().program()?.xdp_file().unwrap(), vec![0; frame.len() + 100]);
+        let (verdict, length) = neap_sys::bpf::test_run(program, frame, &[], &mut out).unwrap();
+        out.truncate(length);
+        assert!(
+            verdict == XDP_REDIRECT || (verdict, &out[..]) == (XDP_PASS, frame),
+            "{verdict} for {frame:02x?}"
+        );
+        self.relayed_by_xdp += u64::from(verdict == XDP_REDIRECT);
+        (verdict == XDP_REDIRECT).then_some(out)
     }
 
     fn relays(&mut self, link: u16, datagram: &[u8]) -> bool {
@@ -273,6 +321,7 @@ fn the_kernel_and_the_daemon_agree_on_a_million_random_and_damaged_packets() {
             let at = random.random_range(18..frame.len());
             frame[at] ^= u8::from(is_broken && at != 21) << random.random_range(0..8);
             let is_broken = is_broken && at != 21;
+            kernel.has_xdp = number % 2 == 1;
             let (verdict, out) = kernel.run(link, &frame, 0);
             let case = || format!("packet {number} of NEAP_SEED={seed}: {frame:02x?}");
             if verdict == NEXT {
@@ -351,6 +400,12 @@ fn the_kernel_and_the_daemon_agree_on_a_million_random_and_damaged_packets() {
         }
         kernel.director.collect();
         assert_eq!(kernel.plane.totals.read().relayed, relayed.as_flattened().iter().sum::<u64>());
+        // XDP has seen half of the packets, and must have relayed all of those that go between built-in tunnels.
+        assert!(
+            (48..52).contains(&(100 * kernel.relayed_by_xdp / relayed[1][1])),
+            "{}",
+            kernel.relayed_by_xdp
+        );
         let has_all_kinds = relayed.as_flattened().iter().all(|&relayed| relayed > 10_000);
         assert!(has_all_kinds && left > 150_000, "{relayed:?} were relayed, and {left} left to the daemon");
     });
