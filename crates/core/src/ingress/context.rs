@@ -8,7 +8,7 @@ use super::pairs::Shared;
 use super::probes::Probes;
 use super::view::View;
 use crate::map::{Graph, Map};
-use crate::{NodeId, Span};
+use crate::{NodeId, RuleId, Span};
 
 /// How often the paths of a route with few flows are probed. A detour then survives the loss of one probe,
 /// since it is dropped only after 7 s without an answer.
@@ -23,6 +23,8 @@ pub(super) const MEND_IS_NEWS: Range<Span> = Span::millis(1200)..Span::millis(42
 /// The time allowed for a notice to travel here. It is taken off the settling window that the notice reports,
 /// so that we never act after the window has closed.
 pub(super) const NOTICE_TAKES: Span = Span::secs(1);
+/// How often a route looks whether the tunnels that lead to its destination have come into the map.
+pub(super) const LOOK_FOR_LIST: Span = Span::millis(10);
 
 /// A wait of under `longest` that differs from one node and destination to the next, so that routes take turns.
 pub(super) fn turn(me: NodeId, dest: NodeId, longest: Span) -> Span {
@@ -46,5 +48,11 @@ impl Context {
     /// See [`Map::graph`].
     pub fn graph(&mut self, node: &View<'_>, staleness: Span) -> Arc<Graph> {
         self.map.graph(node.now, node.vector, staleness)
+    }
+
+    /// The same for the flows of one rule.
+    pub fn graph_under(&mut self, node: &View<'_>, rule: RuleId, staleness: Span) -> Arc<Graph> {
+        let graph = self.graph(node, staleness);
+        graph.under(node.rule(rule)).unwrap_or(graph)
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::steps::{crosses, links, nodes, way};
 use crate::map::{Graph, Step, Tunnel};
-use crate::{Flow, FlowId, FlowKind, Metric, NodeId, PathId, PathTest, Priority, Service, Span, Time};
+use crate::{Flow, FlowId, FlowKind, Metric, NodeId, PathId, PathTest, Priority, Service, Span, Table, Time};
 
 /// A fault is forgotten once none of its flows has run for this long, or a suspect has been out of the map for as long.
 /// A restart of either end takes a tunnel out of the map too, and mends nothing.
@@ -29,6 +29,10 @@ pub(super) fn kinds_of(
         .map(FlowKind::Priority)
         .chain(services)
         .chain(flows.into_iter().map(FlowKind::Single))
+}
+
+fn youngest_of<'a>(flows: &'a [Flow], kinds: &[FlowKind]) -> Option<&'a Flow> {
+    flows.iter().filter(|flow| flow.kinds().any(|kind| kinds.contains(&kind))).max_by_key(|flow| flow.began)
 }
 
 #[derive(Clone, Debug)]
@@ -190,7 +194,7 @@ impl Faults {
         &mut self,
         (now, hold): (Time, Span),
         flows: &[Flow],
-        (graph, dest): (&Graph, NodeId),
+        (graph, table, dest): (&Graph, &Table, NodeId),
         may_begin: bool,
     ) {
         let Self { known, test, .. } = self;
@@ -203,17 +207,18 @@ impl Faults {
         if test.is_none() && may_begin {
             let testable = known.iter_mut().map(|fault| (fault.witnesses(flows), fault));
             let next = testable.filter(|(kinds, _)| !kinds.is_empty()).min_by_key(|(_, fault)| fault.tests);
-            *test = next.map(|(kinds, fault)| Test {
-                steps: fault.next_test(graph, dest),
-                kinds,
-                flow: None,
-                began: now,
-                tally: None,
+            *test = next.map(|(kinds, fault)| {
+                // A test is bound like the flow in whose likeness it is sent.
+                let smaller = youngest_of(flows, &kinds).and_then(|flow| graph.under(table.rule(flow.rule)?));
+                let steps = fault.next_test(smaller.as_deref().unwrap_or(graph), dest);
+                Test { steps, kinds, flow: None, began: now, tally: None }
             });
         }
         if let Some(test) = test {
-            let witnesses = flows.iter().filter(|flow| flow.kinds().any(|kind| test.kinds.contains(&kind)));
-            test.flow = witnesses.max_by_key(|flow| flow.began).map(|flow| flow.id).or(test.flow);
+            let may_test =
+                |flow: &Flow| table.rule(flow.rule).is_some_and(|rule| rule.allows_all(&test.steps));
+            let witnesses = Vec::from_iter(flows.iter().copied().filter(may_test));
+            test.flow = youngest_of(&witnesses, &test.kinds).map(|flow| flow.id).or(test.flow);
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The *ingress* is the node at which a flow enters the overlay. A *route* is its way to one destination: the
 //! path of the distance vector ("the vector"), a few detours, and an assignment of its flows to them. A route
-//! changes in only four ways:
+//! changes in only five ways:
 //!
 //! - A [`Negotiation`] moves running flows onto tunnels that have granted them room. It moves them all at one
 //!   instant and starts the route's *hold*: a minute without further changes, which also binds the vector's
@@ -10,6 +10,7 @@
 //! - A detour that has failed or goes unconfirmed is dropped, and its flows follow the vector. That needs no other node's consent.
 //! - Flows leave a path that the [`Monitor`] has found dark from end to end.
 //! - A [`Protector`] gives protected flows and their copies two paths, under the same hold.
+//! - A [rule](crate::Rule) whose flows may not follow the vector gets another path of its own when that one fails.
 //!
 //! A route with a flow that could be faster negotiates whenever its hold allows, and needs no other node to
 //! move. So the promise of Locality is met within one hold. A new flow starts on the cheapest path that the
@@ -29,6 +30,7 @@ mod protection;
 mod refusals;
 pub(crate) mod reroute;
 mod route;
+mod rules;
 mod steps;
 mod stranded;
 mod switch;
@@ -40,7 +42,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use self::baselines::Baselines;
-use self::context::{Context, MEND_IS_NEWS, NOTICE_TAKES, REVIEW_EVERY, SLOWEST_REFRESH};
+use self::context::{Context, LOOK_FOR_LIST, MEND_IS_NEWS, NOTICE_TAKES, REVIEW_EVERY, SLOWEST_REFRESH};
 use self::monitor::Monitor;
 pub(crate) use self::monitor::answer_poll;
 use self::negotiation::Negotiation;
@@ -48,7 +50,8 @@ use self::plan::worth_taking;
 use self::protection::Protector;
 pub(crate) use self::protection::answer_copy_poll;
 pub use self::route::SavedPath;
-use self::route::{FEW_FLOWS, Route};
+use self::route::{FEW_FLOWS, Lag, Route};
+use self::rules::RuleNews;
 use self::steps::{URGENT, links};
 use self::stranded::Stranded;
 use self::switch::Switch;
@@ -57,15 +60,13 @@ use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED, Shift};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::vector::{Vector, spans_last_resort};
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release, ShiftKind};
-use crate::{DetourView, Flow, FlowKind, Metric, NodeId, PathId, Span, Time};
+use crate::{DetourView, Flow, FlowKind, Metric, NodeId, PathId, RuleId, Span, Time};
 
 /// The shortest time between probes of a path. A route with more flows is probed more often, because it gains
 /// new flows more often and needs recent loads to place them.
 const FASTEST_REFRESH: Span = Span::millis(500);
 /// How often the vector's metrics are compared with the map's shortest paths, to find slow flows.
 const COMPARE_EVERY: Span = Span::secs(3);
-/// How often a negotiation looks whether the tunnels that lead to its destination have come into the map.
-const LOOK_FOR_LIST: Span = Span::millis(10);
 /// How long the answer to an operator's trace is reused before the path is traced again.
 const TRACE_KEEPS: Span = Span::secs(1);
 
@@ -77,7 +78,7 @@ struct Trace {
     hops: Option<Vec<Hop>>,
 }
 
-/// A route with its timers. Only a route that has detours, dark paths, or protected or bursty flows, is negotiating or is on hold has an entry.
+/// A route with its timers. Only a route that has detours, rules, dark paths, or protected or bursty flows, is negotiating or is on hold has an entry.
 #[derive(Clone)]
 struct Entry {
     route: Route,
@@ -104,6 +105,7 @@ pub(crate) struct Ingress {
     traces: BTreeMap<(NodeId, PathId), Trace>,
     monitor: Monitor,
     pub stranded: Stranded,
+    pub rule_news: RuleNews,
 }
 
 /// Looks for a tunnel that has just come back, on the shortest path that is shorter than `under` and that `admits`
@@ -113,14 +115,14 @@ pub(crate) struct Ingress {
 fn fresh_mends(
     node: &View<'_>,
     cx: &mut Context,
-    route: &Route,
+    (route, rule): (&Route, RuleId),
     (seen, under): (&mut Time, Metric),
     urgent: bool,
     admits: impl Fn(&Step) -> bool,
 ) -> Option<Range<Time>> {
     let ago = |span: Span| node.now - span;
     let during = ago(MEND_IS_NEWS.end).max(*seen)..ago(MEND_IS_NEWS.start);
-    let graph = cx.map.has_mended(during.start).then(|| cx.graph(node, FRESH_MAP))?;
+    let graph = cx.map.has_mended(during.start).then(|| cx.graph_under(node, rule, FRESH_MAP))?;
     let way = graph.shortest(route.dest, under, |step| admits(step).then_some(step.cost))?;
     let is_back = if urgent { Map::has_mended_on } else { Map::has_returned_on };
     is_back(&cx.map, &during, &way).then(|| {
@@ -170,9 +172,12 @@ impl Entry {
             // The route's traffic is waiting, so its tunnels seem to have more room than they do.
             self.reviewed = now;
         }
+        // Flows are left out of all that follows while their rule has no path.
+        route.find_homes(node, cx);
         if now >= self.next_refresh {
             route.note_calls(node);
             route.review_faults(node, cx);
+            route.review_homes(node, cx);
             route.expire(node);
             let mut flows = route.flows_and_next_call(node, cx);
             let period =
@@ -181,11 +186,11 @@ impl Entry {
 
             let settled = route.settled_first(&cx.graph(node, RECENT_MAP));
             flows.retain(|flow| !flow.protected || Some(flow.path) != settled);
-            let slowest = flows.iter().map(|flow| route.length_of(node, flow.path)).max().unwrap_or_default();
-            let shortest = cx.graph(node, RECENT_MAP).distance(route.dest);
+            let is_outrun = flows.iter().any(|flow| route.is_outrun_by(flow));
+            let Lag { rule, slowest, shortest } = route.worst_lag(node, cx, &flows);
+            flows.retain(|flow| node.shares_graph(flow.rule, rule));
             let (held, urgent) = (route.hold_left(node), is_longer(slowest, URGENT, shortest));
-            let may_gain =
-                shortest < worth_taking(slowest) || flows.iter().any(|flow| route.is_outrun_by(flow));
+            let may_gain = shortest < worth_taking(slowest) || is_outrun;
             let review = may_gain && slowest.is_finite() && self.negotiation.is_none();
             let hurries = urgent || route.excused_for(node) > Span::ZERO;
             let rested = now - self.reviewed >= if hurries { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
@@ -198,12 +203,12 @@ impl Entry {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
             }
             // A route on hold may move onto a tunnel that has just come back, since that is a change of topology.
-            let slow = flows.iter().rfind(|flow| route.length_of(node, flow.path) == slowest);
+            let slow = flows.iter().rfind(|flow| route.length_for(node, flow) == slowest);
             if let Some(flow) = slow.filter(|_| review && held > Span::ZERO)
                 && let Some(during) = fresh_mends(
                     node,
                     cx,
-                    route,
+                    (route, rule),
                     (&mut self.mends_seen, worth_taking(slowest)),
                     urgent,
                     |step| route.may_have_room(step.tunnel, flow.rate),
@@ -215,10 +220,11 @@ impl Entry {
             // that path measure their tunnels again.
             if urgent
                 && let Some(way) =
-                    cx.graph(node, RECENT_MAP).shortest(route.dest, slowest, |step| Some(step.cost))
+                    cx.graph_under(node, rule, RECENT_MAP)
+                        .shortest(route.dest, slowest, |step| Some(step.cost))
             {
                 // They all have one move between them, so room for just one of them is not enough.
-                let is_urgent = |flow: &&Flow| is_longer(route.length_of(node, flow.path), URGENT, shortest);
+                let is_urgent = |flow: &&Flow| is_longer(route.length_for(node, flow), URGENT, shortest);
                 let rate = flows.iter().filter(is_urgent).map(|flow| flow.rate).sum();
                 cx.probes.send(node, (route.dest, None), links(&way), Purpose::Query(rate));
             }
@@ -230,6 +236,7 @@ impl Entry {
             } else if self.negotiation.is_none()
                 && held == Span::ZERO
                 && route.faults.is_empty()
+                && !route.has_rules()
                 && route.standby().is_none()
                 && self.protector.is_none()
             {
@@ -253,9 +260,10 @@ impl Entry {
         let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline).max(mapped);
         let vacated = self.route.finish_vacating(node, cx, self.negotiation.is_none());
         let silence = self.route.check_silence(node, cx);
+        let homes = self.route.find_homes(node, cx);
         let escape = self.route.stay_off_dark_paths(node, cx);
         let births = self.route.watch_births(node);
-        let route = self.route.finish_baseline(node).min(escape).min(births);
+        let route = self.route.finish_baseline(node).min(escape).min(births).min(homes);
         let is_negotiating = self.negotiation.is_some();
         let protector =
             self.protector.as_mut().and_then(|it| it.tend(node, cx, &mut self.route, is_negotiating));
@@ -268,7 +276,11 @@ impl Entry {
 
 impl Ingress {
     pub fn deadline(&self) -> Time {
-        self.timers.first().map_or(Time::NEVER, |&(due, _)| due)
+        if self.rule_news.is_empty() {
+            self.timers.first().map_or(Time::NEVER, |&(due, _)| due)
+        } else {
+            Time(0)
+        }
     }
 
     pub fn views(&self, dest: NodeId) -> Vec<DetourView> {
@@ -320,6 +332,7 @@ impl Ingress {
         let now = node.now;
         self.cx.probes.expire(now);
         self.traces.retain(|_, trace| now - trace.at < TRACE_KEEPS * 2);
+        self.check_ruled_paths(node);
         if node.vector.law.detours {
             self.monitor.tick(node, &mut self.cx.probes);
             self.baselines.tick(node);
@@ -470,6 +483,7 @@ impl Ingress {
                 || entry.route.is_waiting()
                 || entry.route.is_vacating()
                 || entry.route.has_kept_report()
+                || entry.route.has_lost_home()
                 || !entry.route.faults.is_empty())
             .then_some(dest)
         });

@@ -4,9 +4,12 @@
 //! A tunnel of which nothing is known is taken to have room. The claim that follows finds out whether it has,
 //! and the next plan uses the answer.
 
+mod metered;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use self::metered::Ruled;
 use super::bursts::{BurstPrices, holds_bursts, if_deep};
 use super::faults::Faults;
 use super::probes::Reports;
@@ -16,7 +19,7 @@ use crate::link::{BULK_SHARE, FAILED};
 use crate::map::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
 use crate::owner::room::{BRIM, BULK_GAIN, FAR_GAIN, FILL};
 use crate::wire::{Elasticity, Hop};
-use crate::{Flow, FlowId, Metric, NodeId, PathId, Priority, Rate};
+use crate::{Flow, FlowId, Metric, NodeId, PathId, Priority, Rate, Rule, RuleId};
 
 /// For a modest gain, a bulk flow takes a detour that adds at most its present delay, or this much if that is
 /// more. Without this floor, a flow inside a site could take almost no detour.
@@ -80,6 +83,8 @@ pub(super) struct Relief {
 
 pub(super) struct Planner<'a> {
     graph: &'a Graph,
+    /// The rules of the flows.
+    rules: BTreeMap<RuleId, Ruled>,
     reports: &'a Reports,
     refusals: &'a Refusals,
     dest: NodeId,
@@ -126,14 +131,17 @@ impl<'a> Planner<'a> {
         dest: NodeId,
         paths: &'a BTreeMap<PathId, Vec<Step>>,
         flows: impl Iterator<Item = Flow>,
+        rule: impl Fn(RuleId) -> Rule,
     ) -> Self {
         let flows: Vec<_> = flows.filter(|flow| paths.contains_key(&flow.path)).collect();
+        let rules = BTreeSet::from_iter(flows.iter().map(|flow| flow.rule));
         let mut steady = BTreeMap::new();
         for flow in flows.iter().filter(|flow| elasticity(flow) == Elasticity::Steady) {
             *steady.entry(flow.path).or_default() += flow.rate;
         }
         Self {
             graph,
+            rules: rules.into_iter().map(|id| (id, Ruled::new(graph, rule(id), dest))).collect(),
             reports,
             refusals,
             dest,
@@ -159,11 +167,17 @@ impl<'a> Planner<'a> {
         hop.measured.then_some(Hop { firm: hop.firm + firm, bulk_flows, ..hop })
     }
 
-    /// Finds the shortest path that is shorter than `under` and crosses only tunnels that `admits` accepts.
+    /// Finds the shortest path that the flow's rule allows, that is shorter than `under` by that rule, and that crosses only tunnels that `admits` accepts.
     /// Only a `pressing` search takes tunnels that are shunned for failing often.
-    fn search(&self, under: Metric, pressing: bool, admits: impl Fn(Tunnel) -> bool) -> Option<Arc<[Step]>> {
+    fn search(
+        &self,
+        flow: &Flow,
+        under: Metric,
+        pressing: bool,
+        admits: impl Fn(Tunnel) -> bool,
+    ) -> Option<Arc<[Step]>> {
         // The map may not yet show the way by which the route avoids a last resort.
-        let known = self.paths.values().filter(|path| !path.is_empty());
+        let known = self.paths.values().filter(|path| !path.is_empty() && self.rule(flow).allows_all(path));
         let under = known.map(|path| last_resort_limit(self.length_now(path))).fold(under, Metric::min);
         let cost = |step: &Step| {
             let (to, cost) =
@@ -171,7 +185,8 @@ impl<'a> Planner<'a> {
             let is_shunned = cost.cost().tier.is_shunned;
             (to == step.to && (pressing || !is_shunned) && admits(step.tunnel)).then_some(cost)
         };
-        self.graph.shortest(self.dest, under, cost).map(Into::into)
+        let found = self.graph_for(flow).shortest(self.dest, under, cost)?;
+        (self.rule(flow).allows_all(&found) && self.may_pay_for(flow, &found, pressing)).then(|| found.into())
     }
 
     /// The path's length by the same costs that a search uses. With older costs, a path could pass for a
@@ -200,8 +215,9 @@ impl<'a> Planner<'a> {
     }
 
     /// Groups the flows that have the same paths to choose from, provided that their rates are equal.
-    fn kind(&self, flow: &Flow) -> (bool, PathId, Priority, Elasticity, usize, Vec<Tunnel>) {
+    fn kind(&self, flow: &Flow) -> (RuleId, bool, PathId, Priority, Elasticity, usize, Vec<Tunnel>) {
         (
+            flow.rule,
             flow.protected,
             flow.path,
             flow.priority,
@@ -243,7 +259,7 @@ impl<'a> Planner<'a> {
             self.has_room(flow, (last.pressing, gain), tunnel)
                 && (!last.swells.contains(&tunnel) || self.may_swell(flow, last.pressing, tunnel))
         };
-        last.to.iter().all(admits).then_some(last)
+        (last.to.iter().all(admits) && self.may_pay_for(flow, &last.to, last.pressing)).then_some(last)
     }
 
     fn add(&mut self, it: Move) {
@@ -299,7 +315,8 @@ impl<'a> Planner<'a> {
                 stuck.insert(this.kind(&flow), flow.rate);
                 return None;
             };
-            let value = f64::from((length(&to).plain() - length(from).plain()).0.max(1)) * 1e6 / flow.rate;
+            let value =
+                f64::from((this.priced(&flow, &to) - this.priced(&flow, from)).0.max(1)) * 1e6 / flow.rate;
             let value = if flow.protected { PROTECTED_HARM * value } else { value };
             let relieves: Vec<_> = full.into_iter().filter(|&tunnel| !crosses(&to, tunnel)).collect();
             if relieves.iter().all(|tunnel| value > wanted[tunnel].most_harm) {
@@ -345,7 +362,7 @@ impl<'a> Planner<'a> {
                     && self.has_room(flow, (pressing, 0.0), tunnel)
                     && (!swells.contains(&tunnel) || self.may_swell(flow, pressing, tunnel))
             };
-            Some((self.search(Metric::INFINITE, pressing, admits)?, pressing, swells.clone()))
+            Some((self.search(flow, Metric::INFINITE, pressing, admits)?, pressing, swells.clone()))
         };
         let overflows = |one: &&[Tunnel]| self.overflows(one[0]);
         let apart = (flow.protected && !self.copies.is_empty()).then(|| {
@@ -384,7 +401,7 @@ impl<'a> Planner<'a> {
             }
             None => self.has_room(flow, (true, 0.0), tunnel),
         };
-        let to = self.search(Metric::INFINITE, true, admits)?;
+        let to = self.search(flow, Metric::INFINITE, true, admits)?;
         let room = to.iter().filter_map(|step| idle_room(step.tunnel)).fold(flow.rate, Rate::min);
         Some((to, ALIKE * room))
     }
@@ -412,7 +429,7 @@ impl<'a> Planner<'a> {
                 true => worth_now(tunnel),
                 false => this.hop(tunnel).map(|hop| hop.worth(hop.bulk_flows.saturating_add(1))),
             };
-            let near = length(from) + length(from).plain().max(BULK_DETOUR);
+            let near = this.rule(&flow).length(from) + length(from).plain().max(BULK_DETOUR);
             let (to, least) = [(FAR_BETTER, near), (BULK_GAIN, near), (FAR_GAIN, Metric::INFINITE)]
                 .into_iter()
                 .find_map(|(gain, under)| {
@@ -423,7 +440,7 @@ impl<'a> Planner<'a> {
                             && this.passes(&flow, tunnel)
                             && worth(tunnel).is_none_or(|it| it >= least)
                     };
-                    Some((this.search(under, false, admits)?, least))
+                    Some((this.search(&flow, under, false, admits)?, least))
                 })?;
             let value = to.iter().filter_map(|step| worth(step.tunnel)).fold(1e15, f64::min);
             *wanted -= flow.rate;
@@ -447,6 +464,7 @@ impl<'a> Planner<'a> {
     /// A flow needs room for its bursts, or else pays their price on a path that has room for them if its queues are deep.
     /// It pays that price on its present path too, if they overflow that.
     pub fn shorten(&mut self, prices: &BurstPrices) {
+        self.leave_metered();
         // For each kind of flow, the peaks and prices of those that found no path.
         let (mut stuck, is_changing) = (BTreeMap::<_, Vec<[f64; 3]>>::new(), !self.moves.is_empty());
         // Bursts seldom coincide, so the flows share the room for one.
@@ -475,7 +493,10 @@ impl<'a> Planner<'a> {
                 return None;
             }
             let is_lost = path.iter().any(|step| !this.passes(&flow, step.tunnel));
-            let present = this.length_now(path) + if is_lost { FAILED } else { kind.1.unwrap_or_default() };
+            let (rule, graph) = (this.rule(&flow), this.graph_for(&flow));
+            let length = |path: &[Step]| rule.length(path);
+            let present =
+                rule.weigh(this.length_now(path)) + if is_lost { FAILED } else { kind.1.unwrap_or_default() };
             let gain = |flow: &Flow, shorter: Metric| f64::from((present - shorter).0) * 1e6 / flow.rate;
             // Copies make way only for the path that most of their originals take.
             let keeps_apart = flow.protected && is_split && !is_longer(present, URGENT, length(this.copies));
@@ -488,7 +509,7 @@ impl<'a> Planner<'a> {
             // less, so `within_bid` checks it again with its real gain. The second search bids nothing.
             let search = |flow: Flow, under: Metric, pays: bool| {
                 let within_bid = |bid: f64| {
-                    let to = this.search(under, false, |it| {
+                    let to = this.search(&flow, under, false, |it| {
                         this.has_room(&flow, (false, bid), it)
                             && passes_bursts(&flow, pays, it)
                             && !is_barred(it)
@@ -497,7 +518,7 @@ impl<'a> Planner<'a> {
                         .all(|step| this.has_room(&flow, (false, gain(&flow, length(&to))), step.tunnel))
                         .then_some((flow, to))
                 };
-                within_bid(gain(&flow, this.graph.distance(this.dest))).or_else(|| within_bid(0.0))
+                within_bid(gain(&flow, graph.distance(this.dest))).or_else(|| within_bid(0.0))
             };
             let (whole, eased) = (claiming(flow), claiming(if_deep(flow)));
             let same = this

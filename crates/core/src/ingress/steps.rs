@@ -1,6 +1,6 @@
 //! Questions about a path that is given as its steps.
 
-use crate::map::{Graph, Step, Tunnel};
+use crate::map::{Graph, Step, Tunnel, metered_tunnels};
 use crate::{LinkId, Metric, NodeId, Way};
 
 /// A flow is urgently slow once its delay is this many times the shortest path's. The promise of Locality
@@ -21,10 +21,6 @@ pub(super) fn links(path: &[Step]) -> Vec<LinkId> {
 
 pub(super) fn has_loss_price(graph: &Graph, path: &[Step]) -> bool {
     path.iter().any(|step| graph.traits(step.tunnel).loss_price > Metric::ZERO)
-}
-
-pub(super) fn metered_tunnels(path: &[Step]) -> u32 {
-    path.iter().map(|step| step.cost.metered_tunnels().min(1)).sum()
 }
 
 pub(super) fn way(path: &[Step]) -> Way {

@@ -2,11 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
+use super::metered_tunnels;
 use crate::link::{FAILED, LAST_RESORT};
 use crate::wire::{Adjacency, MAX_HOPS, Traits};
-use crate::{LinkId, Metric, NodeId};
+use crate::{LinkId, Metric, NodeId, Rule};
 
 /// One direction of a tunnel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +59,25 @@ pub(crate) struct Graph {
     traits: BTreeMap<Tunnel, Traits>,
     /// What `distances` would be if loss cost nothing. Only a node with protected flows works them out.
     lossless: OnceLock<Vec<Metric>>,
+    /// The rule that the graph is for. Steps have their usual costs, but distances and searches go by this rule's.
+    pub rule: Rule,
+    smaller: Smaller,
+}
+
+/// The graphs of the rules that have been asked for. Nobody contends for the lock.
+#[derive(Default)]
+struct Smaller(Mutex<Vec<Arc<Graph>>>);
+
+impl Smaller {
+    fn lock(&self) -> MutexGuard<'_, Vec<Arc<Graph>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Clone for Smaller {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.lock().clone()))
+    }
 }
 
 fn index(node: NodeId) -> usize {
@@ -111,6 +131,10 @@ fn lengths(tree: Vec<Branch>, count: usize) -> Vec<Metric> {
 
 impl Graph {
     pub fn new<'a>(me: NodeId, lists: impl Iterator<Item = (NodeId, &'a [Adjacency])>) -> Self {
+        Self::with_rule(me, lists, Rule::default())
+    }
+
+    fn with_rule<'a>(me: NodeId, lists: impl Iterator<Item = (NodeId, &'a [Adjacency])>, rule: Rule) -> Self {
         let lists: Vec<_> = lists.collect();
         let usable = |list: &'a [Adjacency]| list.iter().filter(|it| it.cost < FAILED);
         let ids = lists.iter().flat_map(|&(node, list)| list.iter().map(|it| it.to).chain([node]));
@@ -135,6 +159,7 @@ impl Graph {
         }
 
         let distances = |cost: fn(Metric) -> Metric| {
+            let cost = |plain| rule.weigh(cost(plain));
             lengths(
                 dijkstra(me, |node| usable(from[index(node)]).map(move |it| (it.to, cost(it.cost)))),
                 count,
@@ -152,7 +177,58 @@ impl Graph {
             holes,
             traits: BTreeMap::new(),
             lossless: OnceLock::new(),
+            rule,
+            smaller: Smaller::default(),
         }
+    }
+
+    /// The graph of the tunnels that the rule allows, with its price on the metered ones. `None` if that is this graph.
+    pub fn under(&self, rule: &Rule) -> Option<Arc<Self>> {
+        if rule.follows_vector() {
+            return None;
+        }
+        let mut smaller = self.smaller.lock();
+        if let Some(known) = smaller.iter().find(|it| it.rule == *rule) {
+            return Some(Arc::clone(known));
+        }
+        let mut lists = BTreeMap::<_, Vec<_>>::new();
+        for &Step { tunnel, to, cost } in self.steps.iter().filter(|&&step| rule.allows_all(&[step])) {
+            lists.entry(tunnel.owner).or_default().push(Adjacency {
+                link: tunnel.link,
+                to,
+                cost,
+                fits: None,
+            });
+        }
+        let lists = lists.iter().map(|(&owner, list)| (owner, &list[..]));
+        let mut graph = Self::with_rule(self.me, lists, rule.clone()).with_traits(self.traits.clone());
+        graph.take_members(self);
+        smaller.push(graph.into());
+        smaller.last().cloned()
+    }
+
+    /// Copies what the rule allows of the tunnels to members of groups from the `whole` graph.
+    fn take_members(&mut self, whole: &Self) {
+        let is_kept =
+            |step: &&Step| self.rule.allows_all(&[**step]) && index(step.tunnel.owner) < self.distances.len();
+        let kept =
+            |(&to, steps): (&NodeId, &Vec<Step>)| (to, steps.iter().filter(is_kept).copied().collect());
+        (self.members, self.holes) = (whole.members.iter().map(kept).collect(), whole.holes.clone());
+    }
+
+    /// How many metered tunnels the shortest path crosses.
+    pub fn metered_on_shortest(&self, dest: NodeId) -> u32 {
+        match self.rule.discount() {
+            Metric::ZERO => self.distance(dest).metered_tunnels(),
+            _ => self
+                .shortest(dest, Metric::INFINITE, |step| Some(step.cost))
+                .map_or(0, |it| metered_tunnels(&it)),
+        }
+    }
+
+    /// What the rule takes off the step's cost.
+    pub fn discount(&self, step: &Step) -> Metric {
+        Some(self.rule.discount()).filter(|&it| it > Metric::ZERO && step.is_metered()).unwrap_or_default()
     }
 
     pub fn with_traits(self, traits: BTreeMap<Tunnel, Traits>) -> Self {
@@ -163,9 +239,9 @@ impl Graph {
         self.traits.get(&tunnel).copied().unwrap_or_default()
     }
 
-    /// The cost of one of the map's steps, less the price of its loss.
+    /// The cost of one of the map's steps, less the price of its loss and the rule's discount.
     pub fn delay(&self, step: &Step) -> Metric {
-        step.cost - self.traits(step.tunnel).loss_price
+        step.cost - self.traits(step.tunnel).loss_price - self.discount(step)
     }
 
     fn lossless(&self) -> &[Metric] {
@@ -204,12 +280,16 @@ impl Graph {
             }
             self.members.insert(to, steps);
         }
+        self.smaller.lock().iter_mut().for_each(|graph| Arc::make_mut(graph).take_members(self));
     }
 
     /// Reads a node's distance from those of the relays. `cost` is what they count a tunnel's cost for.
     fn distance_in(&self, distances: &[Metric], dest: NodeId, cost: fn(Metric) -> Metric) -> Metric {
         let distance = match self.members.get(&dest) {
-            Some(steps) => steps.iter().map(|it| distances[index(it.tunnel.owner)] + cost(it.cost)).min(),
+            Some(steps) => steps
+                .iter()
+                .map(|it| distances[index(it.tunnel.owner)] + (cost(it.cost) - self.discount(it)))
+                .min(),
             None => distances.get(index(dest)).copied(),
         };
         distance.unwrap_or(Metric::INFINITE)
@@ -254,7 +334,13 @@ impl Graph {
         under: Metric,
         cost: impl Fn(&Step) -> Option<Metric>,
     ) -> Option<Vec<Step>> {
-        self.search(dest, under, &self.distances, |step| step.cost, cost)
+        let (floor, weight) =
+            (|it: &Step| it.cost - self.discount(it), |it: &Step| Some(cost(it)? - self.discount(it)));
+        let mut path = self.search(dest, under, &self.distances, floor, weight)?;
+        for step in path.iter_mut().filter(|_| self.rule.discount() > Metric::ZERO) {
+            step.cost = step.cost + self.discount(&Step { cost: self.cost(step)?, ..*step });
+        }
+        Some(path)
     }
 
     /// The path with the least sum of `weight`, however many last resorts it has. Its steps have their weights for costs.

@@ -11,6 +11,7 @@ mod graph;
 mod groups;
 mod mute;
 mod reach;
+mod ruled;
 mod snapshot;
 mod stagger;
 mod traits;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use self::annex::{OwnTraits, are_alike, own_annex};
 pub(crate) use self::graph::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
 pub use self::mute::DARK;
+pub(crate) use self::ruled::metered_tunnels;
 pub use self::snapshot::{MapSnapshot, OnwardPaths};
 use self::stagger::share_of;
 use crate::link::{FAILED, SHUNNED};
@@ -211,6 +213,18 @@ impl Map {
 
     fn annex(&self, node: NodeId) -> &Annex {
         self.annexes.get(&node).unwrap_or(&NO_ANNEX)
+    }
+
+    /// Whether the list that should have the step is known, and does not have it. This is newer than any [`Graph`].
+    pub fn lacks(&self, step: &Step) -> bool {
+        let (Tunnel { owner, link }, to) = (step.tunnel, step.to);
+        let has = |list: &[Adjacency], to| list.iter().any(|it| (it.link, it.to) == (link, to));
+        let is_listed = |node| self.list(node).is_some();
+        let is_member = self.origins.get(&to).is_some_and(|it| it.is_member);
+        is_listed(owner)
+            && (is_listed(to) || !is_member)
+            && !has(self.list(owner).unwrap_or_default(), to)
+            && !has(&self.annex(to).inward, owner)
     }
 
     /// Whether one of the node's neighbours has dropped it, and no word of it has come since.

@@ -27,9 +27,9 @@ const WATCHED_FOR: Span = Span::secs(8);
 /// Bounds the memory that other nodes' probes can fill, for each link.
 const MOST_WATCHERS: usize = 2048;
 
-/// Whether a link's cost has become far worse: over twice the `old` one, plus 2 ms.
+/// Whether a link's cost has become far worse: over twice the `old` one, plus 2 ms. The price of a metered link counts once.
 pub(crate) fn has_jumped(old: Metric, new: Metric) -> bool {
-    new > old + old + Metric(2_000)
+    new > old + old - (old.priced() - old.plain()) + Metric(2_000)
 }
 
 impl Owner {

@@ -39,9 +39,17 @@ impl Router {
 
     /// Each direction of the tunnels between relays, as the map has them: its sender, its receiver and its cost. Drained
     /// and failed ones are left out. One that is being tested, or is shunned for a while, has its usual cost.
+    ///
+    /// A metered one is left out too, as most flows may not take it for its speed. It counts if one of its ends has no other
+    /// kind, since a found tunnel would then be metered as well.
     pub fn relaying_tunnels(&self) -> impl Iterator<Item = (NodeId, NodeId, Metric)> {
-        let lists = self.traffic.ingress.cx.map.lists();
-        let all = lists.flat_map(|(from, list)| list.iter().map(move |it| (from, it.to, it.cost)));
-        all.filter(|it| it.2 < LAST_RESORT).map(|(from, to, cost)| (from, to, cost.plain()))
+        let map = &self.traffic.ingress.cx.map;
+        let pays_for_all =
+            |node| map.list(node).unwrap_or_default().iter().all(|it| it.cost.metered_tunnels() > 0);
+        let all = map.lists().flat_map(|(from, list)| list.iter().map(move |it| (from, it.to, it.cost)));
+        all.filter(move |&(from, to, cost)| {
+            cost < LAST_RESORT && (cost.metered_tunnels() == 0 || pays_for_all(from) || pays_for_all(to))
+        })
+        .map(|(from, to, cost)| (from, to, cost.plain()))
     }
 }

@@ -6,13 +6,17 @@ use super::Router;
 use crate::{LinkId, NodeId, Rule, RuleId, Time};
 
 impl Router {
-    /// Replaces the rules from [`RuleId::FIRST_FREE`] on. The table obeys them as soon as this returns.
+    /// Replaces the rules from [`RuleId::FIRST_FREE`] on. The table has no forbidden path once this returns,
+    /// and the next `advance` gives it the allowed ones.
     pub fn set_rules(&mut self, _: Time, rules: BTreeMap<RuleId, Rule>) {
-        self.vector.set_rules(rules);
+        self.traffic.ingress.rule_news.have_changed |= self.vector.set_rules(rules);
     }
 
-    /// Asks for a path for packets that have met [`Steering::Pending`](crate::Steering::Pending).
-    pub fn want_path(&mut self, _: Time, _: NodeId, _: RuleId) {}
+    /// Asks for a path for packets that have met [`Steering::Pending`](crate::Steering::Pending). The next
+    /// `advance` answers, unless the map has yet to learn of the destination's tunnels.
+    pub fn want_path(&mut self, _: Time, dest: NodeId, rule: RuleId) {
+        self.traffic.ingress.rule_news.wanted.extend((dest != self.vector.me()).then_some((dest, rule)));
+    }
 
     /// Gives this end's word on whether the link is metered. It is, in both directions, if either end says so.
     pub fn set_link_metered(&mut self, now: Time, id: LinkId, metered: bool) {

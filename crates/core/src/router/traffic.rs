@@ -92,6 +92,9 @@ impl Traffic {
     /// Handles all the probes and notices that wait, and runs the auctions and timers that are due.
     pub fn advance(&mut self, parts: &mut Parts<'_>) {
         self.owner.report_failures(&mut parts.owner());
+        if !self.ingress.rule_news.is_empty() {
+            self.ingress.follow_rule_news(&mut parts.ingress());
+        }
         loop {
             if let Some((from, message)) = parts.shared.mailbox.0.pop_front() {
                 match message {

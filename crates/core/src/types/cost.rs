@@ -59,6 +59,11 @@ impl Metric {
         if self.cost().tier.is_shunned { self - SHUNNED } else { self }
     }
 
+    /// The delay, with the price of the metered tunnels.
+    pub(crate) fn priced(self) -> Self {
+        self.plain() + Self(self.metered_tunnels() * METERED.0)
+    }
+
     pub(crate) fn plain(self) -> Self {
         self.cost().delay
     }

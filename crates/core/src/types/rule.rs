@@ -38,6 +38,16 @@ impl Rule {
         self.nodes.as_ref().is_none_or(|nodes| nodes.contains(&node))
     }
 
+    /// The rule that allows only what both do.
+    pub fn and(&self, other: &Self) -> Self {
+        let metered = match (self.metered, other.metered) {
+            (Metered::Saving(a), Metered::Saving(b)) => Metered::Saving(a.max(b)),
+            (a, b) => a.min(b),
+        };
+        let both = self.nodes.as_ref().zip(other.nodes.as_ref()).map(|(a, b)| Arc::new(&**a & &**b));
+        Self { metered, nodes: both.or(self.nodes.clone()).or(other.nodes.clone()) }
+    }
+
     /// Whether the vector's path is the best one for the rule's flows, so that they need no path of their own.
     pub(crate) fn follows_vector(&self) -> bool {
         self.nodes.is_none() && matches!(self.metered, Metered::Failure | Metered::Overflow)
@@ -67,4 +77,20 @@ pub enum Steering<'a> {
     Pending,
     /// The rule allows no path that exists. Drop the packet.
     Forbidden,
+}
+
+impl<'a> Steering<'a> {
+    /// The detours to send by, if there are any.
+    pub fn detours(self) -> Option<&'a Detours> {
+        match self {
+            Self::Free(detours) => detours,
+            Self::Bound(detours) => Some(detours),
+            Self::Pending | Self::Forbidden => None,
+        }
+    }
+
+    /// Whether packets are sent at all.
+    pub fn sends(self) -> bool {
+        matches!(self, Self::Free(_) | Self::Bound(_))
+    }
 }

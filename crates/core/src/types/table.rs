@@ -331,6 +331,7 @@ impl Table {
             return Steering::Free(all);
         }
         let Some(rule) = self.rule(id) else { return Steering::Forbidden };
+        let id = if rule.follows_vector() && rule.metered == Metered::Failure { RuleId::FAILURE } else { id };
         let own =
             all.and_then(|all| Some(&all.ruled[all.ruled.binary_search_by_key(&id, |it| it.0).ok()?].1));
         match own {
@@ -352,11 +353,18 @@ impl Table {
         }
     }
 
-    /// Returns whether the rules have changed.
+    /// Returns whether the rules have changed. One that has is left without paths, until the ingress has checked them.
     pub(crate) fn set_rules(&mut self, rules: BTreeMap<RuleId, Rule>) -> bool {
-        let has_changed = *self.rules != rules;
-        self.rules = rules.into();
-        has_changed
+        let old = std::mem::replace(&mut self.rules, rules.into());
+        let changed = Vec::from_iter(old.keys().copied().filter(|id| old.get(id) != self.rules.get(id)));
+        let is_outdated =
+            |detours: &&mut Arc<Detours>| detours.ruled.iter().any(|it| changed.contains(&it.0));
+        for page in self.pages.iter_mut().flatten().filter(|_| !changed.is_empty()) {
+            let all = Arc::make_mut(page).iter_mut().filter_map(|entry| entry.detours.as_mut());
+            all.filter(is_outdated)
+                .for_each(|it| Arc::make_mut(it).ruled.retain(|it| !changed.contains(&it.0)));
+        }
+        !changed.is_empty() || old.len() != self.rules.len()
     }
 
     /// How many metered tunnels the vector's path crosses. For a detour, see [`Detours::way`].

@@ -274,8 +274,8 @@ fn asked(it: &Move, survey: &Survey) -> u64 {
 /// Splits the moves into runs that can share one claim.
 fn batches(moves: &[Move]) -> impl Iterator<Item = &[Move]> {
     let kind = |it: &Move| (it.flow.path, it.elasticity, it.pressing, it.gain() > 0.0, it.swells.len());
-    moves
-        .chunk_by(move |a, b| kind(a) == kind(b) && a.elasticity != Elasticity::Bulk && is_same(&a.to, &b.to))
+    let may_share = |it: &Move| it.elasticity != Elasticity::Bulk || it.least == 0.0;
+    moves.chunk_by(move |a, b| kind(a) == kind(b) && may_share(a) && may_share(b) && is_same(&a.to, &b.to))
 }
 
 fn claim_for(batch: &[Move], fresh: u64) -> Claim {

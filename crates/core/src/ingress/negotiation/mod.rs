@@ -289,8 +289,13 @@ impl Negotiation {
     ) -> Planner<'a> {
         let movable =
             flows.iter().copied().filter(|flow| self.mended.is_some() || route.may_move(node, flow.id));
-        let mut planner =
-            Planner::new((known.0, known.1, &self.claims.refusals), route.dest, &self.survey.paths, movable);
+        let mut planner = Planner::new(
+            (known.0, known.1, &self.claims.refusals),
+            route.dest,
+            &self.survey.paths,
+            movable,
+            |id| node.rule(id).clone(),
+        );
         planner.avoids_holes = self.survey.avoids_holes;
         planner.faults = Some(&route.faults);
         planner.is_final = route.excused_for(node) <= CORRECTED_WITHIN;

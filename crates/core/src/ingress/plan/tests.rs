@@ -58,7 +58,10 @@ fn moves(
         services: None,
     };
     let refusals = Refusals::default();
-    let mut planner = Planner::new((&graph, &reports, &refusals), DEST, &paths, (0..).zip(rates).map(flow));
+    let mut planner =
+        Planner::new((&graph, &reports, &refusals), DEST, &paths, (0..).zip(rates).map(flow), |_| {
+            Rule::default()
+        });
     plan(&mut planner);
     planner.moves.iter().map(|it| (it.flow.rate / 1e6, it.to[0].tunnel.link.0, it.pressing)).collect()
 }

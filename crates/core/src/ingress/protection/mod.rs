@@ -11,6 +11,8 @@
 mod all_routes;
 mod pair;
 
+use std::collections::BTreeSet;
+
 use self::pair::{Chooser, Pair, Present, joint_elasticity};
 use super::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
 use super::negotiation::{MOVE_WITHIN, ROUNDING, fresh};
@@ -23,7 +25,7 @@ use crate::ingress::view::View;
 use crate::map::{RECENT_MAP, Step, Tunnel, length};
 use crate::owner::has_jumped;
 use crate::wire::{Body, Claim, Elasticity, Hop, Probe, Purpose};
-use crate::{CopyCount, Flow, Metric, NoSecondPath, NodeId, PathId, Rate, Span, Time};
+use crate::{CopyCount, Flow, Metric, NoSecondPath, NodeId, PathId, Rate, Rule, Span, Time};
 
 /// How long the paths wait for another protected flow. The hold that adding them has started is over by then.
 const KEPT_IDLE: Span = Span::secs(60);
@@ -231,6 +233,8 @@ impl Protector {
         }
 
         let graph = cx.graph(node, if has_news { SETTLING_MAP } else { RECENT_MAP });
+        let graph = graph.under(&joint_rule(node, &on_path(flows, first))).unwrap_or(graph);
+        let working = working.filter(|path| graph.rule.allows_all(path));
         let present = Present { first: &self.first, second: working.as_deref(), overflow: &self.overflow };
         let (reports, shared, faults) = (&cx.probes.reports, &cx.protection, &route.faults);
         let chooser = Chooser { node, graph: &graph, reports, shared, faults, dest, flows, present };
@@ -408,8 +412,8 @@ pub(super) fn keep_standby(node: &mut View<'_>, cx: &mut Context, route: &mut Ro
     if !is_wanted || !cx.protection.take_turn_for_standby(node.now) {
         return;
     }
-    let graph = cx.graph(node, RECENT_MAP);
-    let flows = route.protected_flows(node);
+    let (graph, flows) = (cx.graph(node, RECENT_MAP), route.protected_flows(node));
+    let graph = graph.under(&joint_rule(node, &flows)).unwrap_or(graph);
     let busiest = route.follow_protected(node, &flows).map(|id| &route.paths[&id].steps[..]);
     let known = Some(busiest.unwrap_or(route.newborn_path(node)).to_vec()).filter(|path| !path.is_empty());
     let Some(first) = known.or_else(|| graph.shortest(dest, Metric::INFINITE, |step| Some(step.cost))) else {
@@ -421,6 +425,12 @@ pub(super) fn keep_standby(node: &mut View<'_>, cx: &mut Context, route: &mut Ro
     if let Some(steps) = chooser.second() {
         route.add_standby(node, steps, &mut cx.next_path);
     }
+}
+
+/// The rule that allows just what all these flows' rules do.
+fn joint_rule(node: &View<'_>, flows: &[Flow]) -> Rule {
+    let rules = BTreeSet::from_iter(flows.iter().map(|flow| flow.rule));
+    rules.into_iter().map(|id| node.rule(id).clone()).reduce(|a, b| a.and(&b)).unwrap_or_default()
 }
 
 /// The steps that some of these flows take, and the `first` path does not.

@@ -12,7 +12,7 @@ use crate::ingress::probes::{Reports, is_same};
 use crate::ingress::steps::{crosses, has_loss_price};
 use crate::ingress::view::View;
 use crate::link::SHUNNED;
-use crate::map::{Graph, Step, Tunnel, length};
+use crate::map::{Graph, Step, Tunnel};
 use crate::owner::room::{FILL, REPAIR_FILL};
 use crate::wire::Elasticity;
 use crate::{Flow, Metric, NodeId, Rate};
@@ -123,7 +123,9 @@ impl<'a> Chooser<'a> {
     fn admits(&self, kind: Elasticity, present: &'a [Step]) -> impl Fn(&Step) -> bool {
         let rate = self.flows.iter().map(|flow| flow.rate).sum::<Rate>().max(1.0);
         let (is_repair, flow) = (kind == Elasticity::Repair, self.flows.first());
-        move |&Step { tunnel, to, cost }| {
+        // Copies are no overflow.
+        let may_pay = !is_repair || self.graph.metered_on_shortest(self.dest) > 0;
+        move |step @ &Step { tunnel, to, cost }| {
             let report = self.reports.get(tunnel);
             let works = report.is_none_or(|hop| {
                 hop.to == to && hop.cost - cost < Metric(SHUNNED.0 / 2) && hop.fits.is_none()
@@ -139,7 +141,7 @@ impl<'a> Chooser<'a> {
                 .is_none_or(|hop| !hop.measured || may_have_more || hop.room(kind, fill) >= rate)
                 && !self.shared.has_refused(self.node.now, tunnel, kind, rate)
                 && !(is_repair && self.graph.traits(tunnel).drops_repair);
-            works && (has_room || crosses(present, tunnel))
+            works && (may_pay || !step.is_metered()) && (has_room || crosses(present, tunnel))
         }
     }
 
@@ -170,7 +172,7 @@ impl<'a> Chooser<'a> {
     /// Lower is better.
     fn score(&self, Pair { first, second }: &Pair) -> u64 {
         FIRST_WEIGHT * u64::from(self.delay(first).0)
-            + u64::from((length(second) + self.fate(first).total(second)).0)
+            + u64::from((self.graph.rule.length(second) + self.fate(first).total(second)).0)
     }
 
     /// The best second path beside this first, among those whose detours round it stay timely. What the two share
@@ -182,7 +184,11 @@ impl<'a> Chooser<'a> {
             let is_near = self.graph.least_delay(step.tunnel.owner) + self.graph.delay(step) < latest;
             (is_near && admits(step)).then(|| step.cost + Metric(fate.charge(step).0 / leniency))
         };
-        Some(self.mapped(&self.graph.shortest(self.dest, length(first) + fate.total(first), cost)?))
+        Some(self.mapped(&self.graph.shortest(
+            self.dest,
+            self.graph.rule.length(first) + fate.total(first),
+            cost,
+        )?))
     }
 
     /// The fastest path with room, if each hop costs this `toll` too.

@@ -5,15 +5,14 @@
 //! with the least sum of delay and tolls. A *toll* is a penalty for a nearly full tunnel.
 //! Each priority is ranked by itself, and leaves out the load that its tunnels' owners say will make way for it.
 
-use super::{Path, Route, carried};
+use super::{Newborns, Path, Route, carried};
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::crosses;
 use crate::ingress::view::View;
-use crate::map::length;
 use crate::owner::room::OVERFLOWING;
 use crate::readings::typical_rate;
 use crate::wire::Hop;
-use crate::{Births, ByPriority, Flow, Metric, PathId, Priority, Rate, Span, Time};
+use crate::{Births, ByPriority, Flow, Metered, Metric, PathId, Priority, Rate, Rule, RuleId, Span, Time};
 
 /// A route with at least this many flows is likely to gain another soon, and one like those that it has.
 pub(in crate::ingress) const FEW_FLOWS: usize = 5;
@@ -53,10 +52,26 @@ pub(super) struct FlowSizes {
     pub expected: Rate,
 }
 
+impl Newborns {
+    /// Takes a new ranking, unless it differs too little to be worth a new table. Returns whether it did.
+    fn follow(&mut self, new: Self) -> bool {
+        let differs = |(old, new): (&Births, &Births)| {
+            let has_quota = new.paths.iter().any(|(_, quota)| quota.is_some());
+            old.paths != new.paths || has_quota && old.expected.abs_diff(new.expected) > old.expected / 4
+        };
+        let changed =
+            self.refuges != new.refuges || self.births.values().zip(new.births.values()).any(differs);
+        if changed {
+            *self = new;
+        }
+        changed
+    }
+}
+
 impl Route {
     /// The best path for a new flow of no particular class.
     pub(super) fn newborn(&self) -> PathId {
-        self.births.normal.best()
+        self.newborns.births.normal.best()
     }
 
     /// Where the priority has too few of the route's `flows`, all of those are the guide, or else all of the node's.
@@ -79,12 +94,32 @@ impl Route {
         })
     }
 
-    /// Ranks the paths for new flows of each priority. Returns whether that changed anything.
+    /// Ranks the paths for new flows of each rule and priority. Returns whether that changed anything.
     pub(super) fn rank_for_births(&mut self, node: &View<'_>) -> bool {
         let flows = node.flows(self.dest);
-        let open = self.open_paths(node, &flows);
-        let expected = ByPriority::from_fn(|priority| self.flow_sizes(node, &flows, priority).expected);
-        let ranked = ByPriority::from_fn(|it| self.cheapest_first(node, &open, it, expected[it]));
+        let rank = |id, home| self.rank_under(node, &flows, node.rule(id), home);
+        let has_metered = self.detours().any(|(id, _)| self.metered_on(node, id) > 0);
+        let (usual, frugal) = (
+            rank(RuleId::OVERFLOW, PathId::VECTOR),
+            has_metered.then(|| rank(RuleId::FAILURE, PathId::VECTOR)),
+        );
+        let ruled = Vec::from_iter(self.homes.keys().filter_map(|&id| Some((id, rank(id, self.home(id)?)))));
+
+        let mut changed = self.newborns.follow(usual) | (self.frugal_newborns.is_some() != has_metered);
+        match frugal {
+            Some(frugal) => changed |= self.frugal_newborns.get_or_insert_default().follow(frugal),
+            None => self.frugal_newborns = None,
+        }
+        for (id, newborns) in ruled {
+            self.homes.entry(id).and_modify(|home| changed |= home.newborns.follow(newborns));
+        }
+        changed
+    }
+
+    fn rank_under(&self, node: &View<'_>, flows: &[Flow], rule: &Rule, home: PathId) -> Newborns {
+        let open = self.open_paths(node, flows, rule, home);
+        let expected = ByPriority::from_fn(|priority| self.flow_sizes(node, flows, priority).expected);
+        let ranked = ByPriority::from_fn(|it| self.cheapest_first(node, (&open, rule), it, expected[it]));
         let mut refuges = Vec::new();
         for kind in self.faults.singled_out() {
             let is_open = |id: &PathId| !self.faults.closes(Some(kind), *id, &self.paths[id].steps);
@@ -104,26 +139,34 @@ impl Route {
             }
             Births { paths, expected: expected[priority] as u64 }
         });
-        let differs = |(old, new): (&Births, &Births)| {
-            let has_quota = new.paths.iter().any(|(_, quota)| quota.is_some());
-            old.paths != new.paths || has_quota && old.expected.abs_diff(new.expected) > old.expected / 4
-        };
-        let changed = self.refuges != refuges || self.births.values().zip(births.values()).any(differs);
-        if changed {
-            (self.births, self.refuges) = (births, refuges);
-        }
-        changed
+        Newborns { births, refuges }
     }
 
-    /// The paths that new flows may take, which always include the vector's, each with its tunnels' present loads.
-    fn open_paths(&self, node: &View<'_>, flows: &[Flow]) -> Vec<(PathId, Vec<Hop>)> {
+    /// The paths that new flows of the rule may take, which always include its `home`, each with its tunnels' present
+    /// loads.
+    fn open_paths(
+        &self,
+        node: &View<'_>,
+        flows: &[Flow],
+        rule: &Rule,
+        home: PathId,
+    ) -> Vec<(PathId, Vec<Hop>)> {
+        // The vector leaves a metered path as soon as it can, so it will not do for a flow that has chosen one.
+        let is_passed_over = |id| match rule.metered {
+            Metered::Failure => self.metered_on(node, id) > self.metered_on(node, home),
+            Metered::Saving(_) => id == PathId::VECTOR && self.metered_on(node, id) > 0,
+            Metered::Never | Metered::Overflow => false,
+        };
         let is_open = |&(&id, path): &(&PathId, &Path)| {
             // The size of a new flow's packets is unknown, so it avoids a detour that drops large ones.
             let whole = path.hops.iter().all(|hop| hop.fits.is_none());
-            let copies_vector =
-                Some(id) == self.first && is_same(&path.steps, &self.paths[&PathId::VECTOR].steps);
-            id == PathId::VECTOR
-                || whole && !copies_vector && node.now - path.used < self.kept_unused(node, path)
+            let copies_vector = id != PathId::VECTOR
+                && (Some(id) == self.first || self.is_home(id))
+                && !rule.is_bound()
+                && is_same(&path.steps, &self.paths[&PathId::VECTOR].steps);
+            let is_in_use =
+                id == PathId::VECTOR || whole && node.now - path.used < self.kept_unused(node, path);
+            id == home || is_in_use && !copies_vector && self.is_allowed(rule, id) && !is_passed_over(id)
         };
         // A quota stops calls as they start. Were the path to lose its rank for their load, it would run empty before the next report.
         let is_mostly_calls = self.is_mostly_calls(flows);
@@ -140,7 +183,7 @@ impl Route {
     fn cheapest_first(
         &self,
         node: &View<'_>,
-        open: &[(PathId, Vec<Hop>)],
+        (open, rule): (&[(PathId, Vec<Hop>)], &Rule),
         priority: Priority,
         rate: Rate,
     ) -> Vec<(PathId, bool)> {
@@ -154,7 +197,8 @@ impl Route {
             if self.faults.closes(None, *id, steps) {
                 overflow = f64::INFINITY;
             }
-            let delay = if steps.is_empty() { node.vector.metric(self.dest) } else { length(steps) };
+            let delay =
+                if steps.is_empty() { self.length_under(node, rule, *id) } else { rule.length(steps) };
             ((overflow * 1e3) as u32, delay + Metric(tolls as u32), *id)
         };
         let mut costs = Vec::from_iter(open.iter().map(cost));

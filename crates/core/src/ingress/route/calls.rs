@@ -13,7 +13,7 @@ use crate::ingress::steps::URGENT;
 use crate::ingress::view::View;
 use crate::map::{RECENT_MAP, is_longer, length};
 use crate::wire::Hop;
-use crate::{Flow, FlowId, Priority, Rate, Span, Time};
+use crate::{Flow, FlowId, Priority, Rate, RuleId, Span, Time};
 
 /// The id of the stand-in for a route's next call.
 pub(in crate::ingress) const NEXT_CALL: FlowId = FlowId(u32::MAX);
@@ -122,16 +122,17 @@ impl Route {
     /// expected and would start on an urgently slow path, its stand-in is among them.
     pub fn flows_and_next_call(&self, node: &View<'_>, cx: &mut Context) -> Vec<Flow> {
         let mut flows = node.flows(self.dest);
-        let mut is_slow = |node: &View<'_>, path| {
-            is_longer(self.length_of(node, path), URGENT, cx.graph(node, RECENT_MAP).distance(self.dest))
+        let mut is_slow = |node: &View<'_>, rule, path| {
+            let shortest = cx.graph_under(node, rule, RECENT_MAP).distance(self.dest);
+            is_longer(self.length_under(node, node.rule(rule), path), URGENT, shortest)
         };
         let mut paused = node.paused_flows(self.dest);
-        paused.retain(|flow| is_slow(node, flow.path) || self.is_outrun_by(flow));
+        paused.retain(|flow| is_slow(node, flow.rule, flow.path) || self.is_outrun_by(flow));
         flows.extend(paused);
         flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
         if self.calls.is_some_and(|calls| node.now - calls.ended < FADING)
             && let Some(rate) = self.call_rate()
-            && is_slow(node, self.newborn())
+            && is_slow(node, RuleId::OVERFLOW, self.newborn())
         {
             let (dest, path) = (self.dest, self.newborn());
             let call = Flow {
@@ -143,7 +144,7 @@ impl Route {
                 elastic: false,
                 priority: Priority::Normal,
                 protected: false,
-                rule: <_>::default(),
+                rule: RuleId::OVERFLOW,
                 largest: u16::MAX,
                 bursts: None,
                 services: None,

@@ -3,7 +3,7 @@
 //! The flows take the path that has the fewest [suspects](crate::ingress::faults). Once tests have cleared a better one, the
 //! route's ordinary reviews bring them back as their hold allows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{MOST_DETOURS, Path, Route};
 use crate::ingress::context::Context;
@@ -15,7 +15,8 @@ use crate::ingress::view::View;
 use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, Step, Tunnel, length};
 use crate::vector::spans_last_resort;
-use crate::{Cause, Event, Flow, FlowKind, Metric, PathId, Span, Time};
+use crate::wire::Hop;
+use crate::{Cause, Event, Flow, FlowKind, Metric, PathId, RuleId, Span, Time};
 
 /// A route leaves at most this many dark paths within one hold. If all are dark, the fault is hardly theirs.
 const MOST_FAULTS: usize = 4;
@@ -93,48 +94,108 @@ impl Route {
     }
 
     /// Moves the flows for which the path is dark to another. Like any repair, this ignores the hold and asks for no
-    /// room. Returns false if there is no other path.
+    /// room. Returns false if there is no other path for any of them.
     fn escape(&mut self, node: &mut View<'_>, cx: &mut Context, from: PathId) -> bool {
         let (now, dest, left) = (node.now, self.dest, self.paths[&from].steps.clone());
-        let mut flows = node.living_flows(dest);
-        flows.retain(|flow| flow.path == from && self.faults.darkens(flow, from, &left));
-        let Some(way) = self.way_out(node, cx, &flows) else { return false };
-        let known = self.detours().find(|(_, path)| is_same(&path.steps, &way)).map(|(id, _)| id);
-        let drops_detour = from != PathId::VECTOR && self.faults.closes(None, from, &left);
-        if known.is_none() && self.paths.len() > MOST_DETOURS && !drops_detour {
+        let mut by_rule = BTreeMap::<_, Vec<_>>::new();
+        for flow in node.living_flows(dest).into_iter().filter(|flow| flow.path == from) {
+            let rule = if node.rule(flow.rule).follows_vector() { RuleId::OVERFLOW } else { flow.rule };
+            if self.faults.darkens(&flow, from, &left) {
+                by_rule.entry(rule).or_default().push(flow);
+            }
+        }
+        if by_rule.is_empty() {
+            // New flows need another path too.
+            let rule = self
+                .homes
+                .keys()
+                .copied()
+                .find(|&rule| self.home(rule) == Some(from) && from != PathId::VECTOR);
+            by_rule.insert(rule.unwrap_or_default(), Vec::new());
+        }
+        let ways =
+            by_rule.iter().filter_map(|(&rule, flows)| Some((self.way_out(node, cx, rule, flows)?, flows)));
+        let ways = Vec::from_iter(ways);
+        let drops_detour =
+            from != PathId::VECTOR && self.faults.closes(None, from, &left) && ways.len() == by_rule.len();
+        let (mut taken, mut joined) = (Vec::new(), Vec::new());
+        for (way, flows) in ways {
+            let known = self.detours().find(|(_, path)| is_same(&path.steps, &way)).map(|(id, _)| id);
+            if known.is_none() && self.paths.len() > MOST_DETOURS && !drops_detour {
+                continue;
+            }
+            joined.push(nodes(&way));
+            let to = known.unwrap_or_else(|| self.fresh_id(&mut cx.next_path));
+            self.paths
+                .entry(to)
+                .or_insert_with(|| Path { steps: way, confirmed: now, ..Path::default() })
+                .used = now;
+            self.moved.extend(flows.iter().map(|flow| (flow.id, (to, now))));
+            taken.push(to);
+        }
+        if taken.is_empty() {
             return false;
         }
-        let (left, joined) = (vec![nodes(&left)], vec![nodes(&way)]);
-        let to = known.unwrap_or_else(|| self.fresh_id(&mut cx.next_path));
-        self.paths.entry(to).or_insert_with(|| Path { steps: way, confirmed: now, ..Path::default() }).used =
-            now;
         self.paths.retain(|&id, _| id != from || !drops_detour);
-        self.moved.extend(flows.iter().map(|flow| (flow.id, (to, now))));
-        node.vector.report_change(Event::Detour { dest, cause: Cause::Repair, left, joined });
+        node.vector.report_change(Event::Detour {
+            dest,
+            cause: Cause::Repair,
+            left: vec![nodes(&left)],
+            joined,
+        });
         self.faults.next_escape = now + ESCAPE_GAP;
         self.end_hold(node);
         self.rank_for_births(node);
         self.publish(node);
         self.note_change(node);
-        self.survey(node, &mut cx.probes, |id, _| id == to);
+        self.survey(node, &mut cx.probes, |id, _| taken.contains(&id));
         true
     }
 
-    /// The shortest of the paths with the fewest suspects, unless it is known to be dark for these flows too. A path that
-    /// delivers beats one that does not, so if no ordinary one is left, it may be a last resort, or have a hole that they pass.
-    pub(super) fn way_out(&self, node: &View<'_>, cx: &mut Context, flows: &[Flow]) -> Option<Vec<Step>> {
+    /// The best path that the rule allows, unless it is known to be dark for these flows too.
+    pub(super) fn way_out(
+        &self,
+        node: &View<'_>,
+        cx: &mut Context,
+        rule: RuleId,
+        flows: &[Flow],
+    ) -> Option<Vec<Step>> {
         let bears = |fault: &&Fault| {
             fault.hits_all() || flows.is_empty() || flows.iter().any(|flow| fault.hits(flow))
         };
-        let faults: Vec<_> = self.faults.known.iter().filter(bears).collect();
-        let (graph, reports) = (cx.graph(node, FRESH_MAP), &cx.probes.reports);
+        self.least_suspect_way(node, cx, rule, flows, &Vec::from_iter(self.faults.known.iter().filter(bears)))
+    }
+
+    /// The shortest of the paths with the fewest suspects of these `faults`. A path that delivers beats one that does not,
+    /// so if no ordinary one is left, it may be a last resort, or have a hole that the `flows` pass.
+    pub(super) fn least_suspect_way(
+        &self,
+        node: &View<'_>,
+        cx: &mut Context,
+        rule: RuleId,
+        flows: &[Flow],
+        faults: &[&Fault],
+    ) -> Option<Vec<Step>> {
+        let (graph, reports) = (cx.graph_under(node, rule, FRESH_MAP), &cx.probes.reports);
         let relays = Vec::from_iter(faults.iter().flat_map(|it| it.suspect_relays()));
         let suspicions = |step: &Step| {
             let tunnels = faults.iter().filter(|it| it.suspects.contains(&step.tunnel)).count() as u32;
             tunnels + u32::from(relays.contains(&step.tunnel.owner))
         };
-        let cost = |step: &Step| {
-            reports.get(step.tunnel).map_or(step.cost, |hop| hop.cost + Metric(FULL.0 * u32::from(hop.full)))
+        // A bound packet has nothing to fall back on, so its path goes by all that is newer than the graph.
+        let is_outdated = |step: &Step| {
+            let differs = |hop: &Hop| {
+                hop.to != step.to
+                    || hop.cost > FAILED
+                    || !graph.rule.allows_all(&[Step { cost: hop.cost, ..*step }])
+            };
+            !graph.rule.follows_vector()
+                && (cx.map.lacks(step) || reports.get(step.tunnel).is_some_and(differs))
+        };
+        let cost = |step: &Step| match reports.get(step.tunnel) {
+            _ if is_outdated(step) => Metric::INFINITE,
+            Some(hop) => hop.cost + Metric(FULL.0 * u32::from(hop.full)),
+            None => step.cost,
         };
         let passes = |step: &Step| {
             let hole = graph.holes.get(&step.tunnel);
@@ -147,7 +208,8 @@ impl Route {
         });
         let last_resort = || {
             graph.lightest(self.dest, |step| {
-                let weight = Metric(cost(step).0 / SHRUNK + 1 + SUSPECT.0 * suspicions(step));
+                let weight =
+                    Metric((cost(step) - graph.discount(step)).0 / SHRUNK + 1 + SUSPECT.0 * suspicions(step));
                 (cost(step) < FAILED && passes(step)).then_some(weight)
             })
         };
@@ -194,14 +256,20 @@ impl Route {
         let (flows, graph, before) = (node.flows(self.dest), cx.graph(node, RECENT_MAP), self.faults.test());
         cx.testing.remove(&self.dest);
         let may_begin = cx.testing.len() < MOST_TESTS && !node.runs_late;
-        self.faults.review((node.now, node.vector.law.hold), &flows, (&graph, self.dest), may_begin);
+        self.faults.review(
+            (node.now, node.vector.law.hold),
+            &flows,
+            (&graph, &node.vector.table, self.dest),
+            may_begin,
+        );
         // A test would stray from a broken path, and would keep a drain waiting.
         self.faults.test.take_if(|test| {
             let cost = |step| graph.cost(step).unwrap_or(Metric::INFINITE);
             let tested = test.steps.iter().fold(Metric::ZERO, |sum, step| sum + cost(step));
             let rider = flows.iter().find(|flow| Some(flow.id) == test.flow).map(|flow| flow.path);
-            let refuge =
-                || self.refuges.iter().find(|(kind, _)| test.kinds.contains(kind)).map(|(_, id)| *id);
+            let refuge = || {
+                self.newborns.refuges.iter().find(|(kind, _)| test.kinds.contains(kind)).map(|(_, id)| *id)
+            };
             let taken = rider.or_else(refuge).and_then(|id| self.paths.get(&id));
             spans_last_resort(tested - taken.map_or(Metric::ZERO, |path| length(&path.steps)))
         });

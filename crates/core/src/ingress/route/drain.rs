@@ -16,7 +16,7 @@ use crate::link::{FAILED, LAST_RESORT};
 use crate::map::Tunnel;
 use crate::owner::has_jumped;
 use crate::wire::Hop;
-use crate::{Metric, NodeId, PathId, Span, Time};
+use crate::{Metric, NodeId, PathId, RuleId, Span, Time};
 
 /// The longest that flows stay. It covers a claim's wait for a measurement, and a relay that stops waits longer.
 const VACATED_WITHIN: Span = Span::millis(1500);
@@ -49,7 +49,7 @@ impl Route {
             return;
         }
         for path in self.paths.values_mut().skip(1) {
-            if path.vacated_by.is_none() && crosses(&path.steps, tunnel) {
+            if path.vacated_by.is_none() && crosses(&path.steps, tunnel) && !path.endured.contains(&tunnel) {
                 path.drained = Some(Drained { since, owner: tunnel.owner, hop: *hop }.into());
             }
         }
@@ -98,7 +98,9 @@ impl Route {
             let mut flows = node.flows(self.dest);
             flows.retain(|flow| flow.path == id);
             if self.is_refuge(node, id)
-                && self.way_out(node, cx, &flows).is_none_or(|way| is_same(&way, &self.paths[&id].steps))
+                && self
+                    .way_out(node, cx, flows.first().map_or(RuleId::OVERFLOW, |it| it.rule), &flows)
+                    .is_none_or(|way| is_same(&way, &self.paths[&id].steps))
             {
                 self.paths.entry(id).and_modify(|path| path.vacated_by = None);
             }

@@ -5,6 +5,9 @@ mod calls;
 mod dark;
 mod drain;
 mod hold;
+mod homes;
+mod lag;
+mod publish;
 mod quota;
 mod repair;
 mod restart;
@@ -16,6 +19,8 @@ pub(super) use self::birth::FEW_FLOWS;
 pub(super) use self::calls::NEXT_CALL;
 use self::drain::Drained;
 pub(super) use self::hold::METERED_WITHIN;
+use self::homes::Home;
+pub(super) use self::lag::Lag;
 pub(super) use self::repair::Granted;
 use self::repair::Second;
 pub use self::restart::SavedPath;
@@ -33,8 +38,8 @@ use crate::vector::FlowHold;
 use crate::vector::spans_last_resort;
 use crate::wire::{Elasticity, Hop, Purpose};
 use crate::{
-    Births, ByPriority, Cause, DetourView, Detours, Event, Flow, FlowId, FlowKind, Metric, NodeId, PathId,
-    Rate, Span, Time,
+    Births, ByPriority, Cause, DetourView, Event, Flow, FlowId, FlowKind, Metric, NodeId, PathId, Protection,
+    Rate, RuleId, Span, Time,
 };
 
 /// The most paths that a route may have besides the vector's. Each one costs regular probes.
@@ -91,6 +96,14 @@ struct Hold {
     baseline_is_open: bool,
 }
 
+/// Where the new flows of one rule start.
+#[derive(Clone, Debug, Default)]
+struct Newborns {
+    births: ByPriority<Births>,
+    /// As in [`Detours::refuges`](crate::Detours::refuges).
+    refuges: Vec<(FlowKind, PathId)>,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Path {
     /// For the vector's path, these are empty until it has been probed.
@@ -119,6 +132,9 @@ pub(super) struct Path {
     sent: Rate,
     /// Set for a detour that only copies the vector's path, until this time. See [`Route::must_pin`].
     pinned_until: Option<Time>,
+    /// The tunnels that were known to be last resorts or to have holes when the path became a rule's home. The rule
+    /// allowed no better, so only their failure is a reason to leave.
+    endured: Vec<Tunnel>,
 }
 
 #[derive(Clone, Debug)]
@@ -127,9 +143,10 @@ pub(super) struct Route {
     pub paths: BTreeMap<PathId, Path>,
     /// The path that each moved flow is on, and until when it is to stay there.
     moved: BTreeMap<FlowId, (PathId, Time)>,
-    births: ByPriority<Births>,
-    /// As in [`Detours::refuges`].
-    refuges: Vec<(FlowKind, PathId)>,
+    newborns: Newborns,
+    /// The same for [`RuleId::FAILURE`], if the route has a metered path that such flows must keep off.
+    frugal_newborns: Option<Newborns>,
+    homes: BTreeMap<RuleId, Home>,
     hold: Hold,
     absence: Absence,
     calls: Option<Calls>,
@@ -140,6 +157,8 @@ pub(super) struct Route {
     standby: Option<(PathId, Vec<Step>)>,
     /// The detour that keeps the protected flows apart from their copies. See [`repair`].
     first: Option<PathId>,
+    /// What the forwarding plane was last told of protection, before each rule left out what it does not allow.
+    published_protection: Option<Protection>,
 }
 
 fn narrowest(hops: &[Hop]) -> Option<Rate> {
@@ -157,8 +176,9 @@ impl Route {
             dest,
             paths,
             moved: BTreeMap::new(),
-            births: ByPriority::default(),
-            refuges: Vec::new(),
+            newborns: Newborns::default(),
+            frugal_newborns: None,
+            homes: BTreeMap::new(),
             hold: Hold::default(),
             absence: Absence::default(),
             calls: None,
@@ -167,6 +187,7 @@ impl Route {
             second: None,
             standby: None,
             first: None,
+            published_protection: None,
         }
     }
 
@@ -187,10 +208,6 @@ impl Route {
 
     pub fn has_detours(&self) -> bool {
         self.paths.len() > 1
-    }
-
-    pub fn length_of(&self, node: &View<'_>, id: PathId) -> Metric {
-        if id == PathId::VECTOR { node.vector.metric(self.dest) } else { length(&self.paths[&id].steps) }
     }
 
     pub fn views(&self) -> Vec<DetourView> {
@@ -324,12 +341,15 @@ impl Route {
                 !is_first && excess > Metric::ZERO && has_jumped(step.cost.plain(), hop.cost.plain());
             // A pin only copies the vector, whose metric may have the same jump in it until it has moved.
             let unpinned = path.pinned_until.is_some() && has_jumped(step.cost, hop.cost);
-            hop.cost > FAILED || hop.window > Span::ZERO && (avoided || slower || unpinned)
+            let is_worse = (avoided || slower || unpinned) && !path.endured.contains(&tunnel);
+            let is_dearer = !step.is_metered() && Step { cost: hop.cost, ..*step }.is_metered();
+            hop.cost > FAILED || hop.window > Span::ZERO && (is_worse || is_dearer)
         };
         let crosses = |path: &Path| path.steps.iter().any(|it| it.tunnel == tunnel && failed(it, path));
         let flows = hop.fits.map_or(Vec::new(), |_| node.flows(self.dest));
         let too_large = |id, path: &Path| {
             super::steps::crosses(&path.steps, tunnel)
+                && !path.endured.contains(&tunnel)
                 && flows.iter().any(|flow| flow.path == id && Some(flow.largest) > hop.fits)
         };
         let left = self.detours().filter(|&(id, path)| crosses(path) && !too_large(id, path));
@@ -370,7 +390,7 @@ impl Route {
         let is_retired = |path: &Path| now - path.used >= self.kept_unused(node, path) + RETIRED_FOR;
         let retired: Vec<_> = self
             .detours()
-            .filter(|&(id, path)| is_retired(path) && Some(id) != self.first)
+            .filter(|&(id, path)| is_retired(path) && Some(id) != self.first && !self.is_home(id))
             .map(|(id, _)| id)
             .collect();
         self.retain(node, |id, _| !retired.contains(&id));
@@ -416,25 +436,6 @@ impl Route {
         }
     }
 
-    fn publish(&mut self, node: &mut View<'_>) {
-        if !self.has_detours() {
-            // A flow that has come back to the vector must stay there for its hold, even if new detours are made.
-            self.moved.retain(|_, (path, stays_until)| *path == PathId::VECTOR && node.now < *stays_until);
-        }
-        let (test, protection) = (self.faults.test(), self.protection());
-        let detours = (self.has_detours() || test.is_some() || protection.is_some()).then(|| Detours {
-            paths: self.detours().map(|(id, path)| (id, links(&path.steps))).collect(),
-            moved: self.moved.iter().map(|(&flow, &(path, _))| (flow, path)).collect(),
-            births: self.births.clone(),
-            refuges: self.refuges.clone(),
-            metered: self.paths.iter().filter_map(|(&id, path)| path.quotas.map(|_| id)).collect(),
-            test,
-            protection,
-            ..Detours::default()
-        });
-        node.vector.set_detours(self.dest, detours);
-    }
-
     /// Carries out all these moves as one change. Each move comes with the reports in the probe that claimed its room.
     pub fn change(&mut self, node: &mut View<'_>, moves: &[(Move, Vec<Hop>)], next_id: &mut u16) {
         let now = node.now;
@@ -442,8 +443,9 @@ impl Route {
         self.try_bursts(node, moves);
         let (mut left, mut joined) = (BTreeSet::new(), BTreeSet::new());
         for (it, hops) in moves {
-            let pins = self.must_pin(node, it) || self.faults.has_fled(&it.flow);
-            let mut known = self.paths.iter().skip(pins.into());
+            let pins = self.must_pin(node, it) && !node.rule(it.flow.rule).is_bound()
+                || self.faults.has_fled(&it.flow);
+            let mut known = self.paths.iter().skip((pins || node.rule(it.flow.rule).is_bound()).into());
             let known = known.find(|(_, path)| is_same(&path.steps, &it.to)).map(|(&id, _)| id);
             let id = known.unwrap_or_else(|| {
                 let id = self.fresh_id(next_id);
@@ -491,7 +493,9 @@ impl Route {
         let copies = self.detours().filter(|(_, path)| may_go(path) && is_same(&path.steps, vector));
         let needless: Vec<_> = copies
             .map(|(id, _)| id)
-            .filter(|&id| Some(id) != self.first && !self.is_refuge(node, id))
+            .filter(|&id| {
+                Some(id) != self.first && !self.is_refuge(node, id) && !self.is_needed_by_rule(node, id)
+            })
             .collect();
         self.retain(node, |id, _| !needless.contains(&id));
     }

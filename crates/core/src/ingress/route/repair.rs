@@ -169,9 +169,7 @@ impl Route {
         self.second.iter_mut().for_each(|it| it.review_last_resort(node.vector.metric(self.dest)));
         let is_apart = self.second().is_some_and(|it| !it.is_sole);
         self.first = busiest.or(self.first).filter(|&id| id != PathId::VECTOR && is_apart);
-        if node.vector.table.detours(self.dest).and_then(|it| it.protection.as_ref())
-            != self.protection().as_ref()
-        {
+        if self.published_protection != self.protection() {
             self.publish(node);
         }
         busiest
