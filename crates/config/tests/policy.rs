@@ -435,7 +435,7 @@ fn discover_reaches_the_policy_as_people_write_it_and_its_slips_are_named() {
     let sited = sited.replace("name = 'n2'", "name = 'n2'\nsite = 's'\ndiscover = true");
     let policy = Desk::new().policy(&(sited + "[[site]]\nname = 's'\ndiscover = false"));
     let places = policy.directory.unwrap().places;
-    assert_eq!(Vec::from_iter(places.values().map(|it| it.discover)), [false, true, true]);
+    assert_eq!(Vec::from_iter(places.values().map(|it| it.discover)), [Some(false), Some(true), None]);
 }
 
 #[test]

@@ -28,11 +28,21 @@ pub struct Finding {
     totals: FoundStatus,
 }
 
-/// The relays that may have found tunnels. The node's own file can keep it out of transit too.
+/// The relays that may have found tunnels. The node's own file can keep it out too.
 fn relays(config: &Config) -> Vec<Relay<'_>> {
-    let places = config.directory().filter(|_| config.transit).into_iter().flat_map(|it| &it.places);
+    let places = config
+        .directory()
+        .filter(|_| config.transit && !is_kept_out_by_meter(config))
+        .into_iter()
+        .flat_map(|it| &it.places);
     let relays = places.filter(|(_, place)| place.may_find());
     relays.map(|(&id, it)| Relay { id, site: &it.site, is_callable: it.door.endpoint.is_some() }).collect()
+}
+
+/// Whether the node has a metered tunnel and has not been told to find others. The directory may not know of that tunnel.
+fn is_kept_out_by_meter(config: &Config) -> bool {
+    let place = config.directory().and_then(|it| it.places.get(&config.id));
+    place.is_some_and(|it| it.discover.is_none()) && config.peers.iter().any(|it| it.metered == Some(true))
 }
 
 /// An exit's client with a table of its own leaves each peer's address to the host's routes, and with it what programs
@@ -51,7 +61,9 @@ fn peer(config: &Config, far: NodeId) -> Option<PeerConfig> {
     let keys = peer.kind.keys();
     let is_same =
         |it: &PeerConfig| it.name == peer.name || it.kind.keys().iter().any(|key| keys.contains(key));
-    (!config.peers.iter().any(is_same)).then_some(peer)
+    // A node whose tunnels are all metered has no other line that this one could take.
+    let metered = config.peers.iter().map(|it| it.metered == Some(true)).min().filter(|&all| all);
+    (!config.peers.iter().any(is_same)).then_some(PeerConfig { metered, ..peer })
 }
 
 fn rules(config: &Config) -> Option<Rules> {
@@ -254,5 +266,6 @@ impl Finding {
 fn may_find(config: &Config) -> bool {
     config.transit
         && !would_open_holes(config)
+        && !is_kept_out_by_meter(config)
         && config.directory().and_then(|it| it.places.get(&config.id)).is_some_and(|it| it.may_find())
 }

@@ -30,8 +30,9 @@ impl Source<'_> {
             let problem = format!("[discover] takes a policy of the second format; {remedy}");
             return Err(self.error(Some(raw.span().start), problem));
         }
-        let is_callable =
-            |it: &Member| it.node.endpoint.is_some() && !it.node.revoked && inventory.lets_discover(it);
+        let is_callable = |it: &Member| {
+            it.node.endpoint.is_some() && !it.node.revoked && inventory.says_of_discovery(it) != Some(false)
+        };
         if !members.iter().any(is_callable) {
             warnings
                 .push("[discover] will find nothing, as no node that takes part has an `endpoint`".into());
@@ -75,7 +76,7 @@ impl Inventory {
             ("site", Some(&*config.site).filter(|it| !it.is_empty()).map(Value::from)),
             ("endpoint", endpoint.map(Value::from)),
             ("interface", self.usual_interface_to(member).filter(|_| has_interfaces).map(Value::from)),
-            ("discover", (!self.lets_discover(member)).then_some(false.into())),
+            ("discover", self.says_of_discovery(member).map(Value::from)),
             ("transit", (!config.transit).then_some(false.into())),
         ];
         let mut place = table(values);
@@ -86,8 +87,8 @@ impl Inventory {
     }
 
     /// A node's own word goes before its site's.
-    fn lets_discover(&self, member: &Member<'_>) -> bool {
-        member.node.discover.or(member.site.and_then(|site| self.site[site].discover)).unwrap_or(true)
+    fn says_of_discovery(&self, member: &Member<'_>) -> Option<bool> {
+        member.node.discover.or(member.site.and_then(|site| self.site[site].discover))
     }
 
     fn usual_interface_to(&self, member: &Member<'_>) -> Option<String> {

@@ -34,14 +34,16 @@ pub struct Place {
     /// How its neighbours reach it, unless a tunnel says otherwise.
     pub door: Door,
     pub transit: bool,
-    /// It is false if the node or its site has opted out.
-    pub discover: bool,
+    /// What the node or its site says of finding tunnels.
+    pub discover: Option<bool>,
+    has_metered_tunnel: bool,
 }
 
 impl Place {
-    /// Whether the node takes part in measuring direct paths, and may have found tunnels. Nothing else decides that.
+    /// Whether the node takes part in measuring direct paths, and may have found tunnels. One that has a metered tunnel
+    /// does only if it is told to, since nobody knows which of its lines a found tunnel would take.
     pub fn may_find(&self) -> bool {
-        self.discover && self.transit && !self.keys.is_empty()
+        self.discover.unwrap_or(!self.has_metered_tunnel) && self.transit && !self.keys.is_empty()
     }
 }
 
@@ -178,6 +180,13 @@ impl Directory {
             let problem = format!("directory: {a} has a tunnel to {b}, which is no later node");
             return Err(Source { file, text: lines }.error(None, problem));
         }
+        let metered = directory
+            .tunnels
+            .iter()
+            .filter(|it| it.details.as_ref().is_some_and(|it| it.metered == Some(true)));
+        for end in metered.flat_map(|it| it.ends) {
+            directory.places.entry(end).and_modify(|place| place.has_metered_tunnel = true);
+        }
         directory.tunnels.sort_by_key(|it| it.ends);
         Ok(directory)
     }
@@ -208,7 +217,8 @@ impl Source<'_> {
             keys: raw.keys.iter().map(key).collect::<Result<_, _>>()?,
             door: self.door(&raw.endpoint, &raw.interface)?,
             transit: raw.transit.unwrap_or(true),
-            discover: raw.discover.unwrap_or(true),
+            discover: raw.discover,
+            has_metered_tunnel: false,
         })
     }
 
