@@ -54,12 +54,24 @@ impl<'a> Distances<'a> {
         self.weights[dir]
     }
 
+    /// The directions of a shortest path to `dest`, which must have been wanted.
+    pub fn path(&self, from: NodeIx, dest: NodeIx) -> impl Iterator<Item = DirIx> {
+        let (tree, graph) =
+            (&self.trees[dest], Graph { scenario: self.scenario, weights: &self.weights, dest });
+        let onward = move |node: NodeIx| {
+            let mut links = self.scenario.nodes[node].links.iter().filter(|_| tree[node] != INFINITE);
+            links.find(|&&(next, dir)| graph.by(tree, next, dir) == tree[node]).copied()
+        };
+        std::iter::successors(onward(from), move |&(node, _)| onward(node)).map(|(_, dir)| dir)
+    }
+
     /// `dest` must have been wanted.
     pub fn between(&self, from: NodeIx, dest: NodeIx) -> u32 {
         self.trees[dest][from]
     }
 }
 
+#[derive(Clone, Copy)]
 struct Graph<'a> {
     scenario: &'a Scenario,
     weights: &'a [u32],

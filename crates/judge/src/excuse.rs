@@ -1,8 +1,9 @@
 //! Which changes of a route are excused: by an event that bears on it, by new load at a full queue, or by a failure.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, QueueIx, SECOND};
+use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, QueueIx, Rule, SECOND};
 
 use crate::growth::Growth;
 use crate::paths::{Bounds, Path, Search};
@@ -27,6 +28,7 @@ pub struct Record<'a> {
     flows_to: Vec<Vec<FlowIx>>,
     growth: Growth,
     has_policers: bool,
+    has_rules: bool,
 }
 
 impl<'a> Record<'a> {
@@ -44,7 +46,17 @@ impl<'a> Record<'a> {
         let growth = Growth::new(timeline, fullness, tracks);
         let has_policers =
             (0..scenario.dirs()).any(|dir| timeline.all_params(dir).any(|params| params.policed));
-        Self { timeline, bounds, fullness, tracks, stalls, flows_to, growth, has_policers }
+        Self {
+            timeline,
+            bounds,
+            fullness,
+            tracks,
+            stalls,
+            flows_to,
+            growth,
+            has_policers,
+            has_rules: scenario.has_rules(),
+        }
     }
 
     pub fn search(&self) -> Search<'a> {
@@ -73,16 +85,23 @@ impl<'a> Record<'a> {
             || [flow.from, flow.to].into_iter().any(|end| timeline.node_upset(end, &recently))
             || timeline.upsets(&recently).iter().any(upsets_a_path)
             || self.stalls.on(passed, &recently)
-            || self.best_path_is_upset(search, (flow.from, flow.to), &recently);
+            || self.best_path_is_upset(search, timeline.rule(index), (flow.from, flow.to), &recently);
         !disturbed
     }
 
-    /// Whether an event or a drain in `during` was on what was the best path between two `ends` just before it, or just after.
-    fn best_path_is_upset(&self, search: &mut Search, ends: (NodeIx, NodeIx), during: &Range<Nanos>) -> bool {
+    /// Whether an event or a drain in `during` was on what was the rule's best path between two `ends` just before it, or just after.
+    fn best_path_is_upset(
+        &self,
+        search: &mut Search,
+        rule: &Rule,
+        ends: (NodeIx, NodeIx),
+        during: &Range<Nanos>,
+    ) -> bool {
         let timeline = self.timeline;
         let upsets = timeline.upsets(during);
         let mut fastest = |below, time| {
-            search.fastest(ends, below, |dir| timeline.empty_delay(dir, timeline.packet_bytes.into(), time))
+            search
+                .best(rule, ends, below, |dir| timeline.empty_delay(dir, timeline.packet_bytes.into(), time))
         };
         let Some(first) = upsets.first() else { return false };
         let (delay, best) =
@@ -163,12 +182,23 @@ impl Route<'_> {
             || left.iter().chain(&taken).any(|&dir| timeline.dir_upset(dir, &recently))
             || self.has_grown(&left, last, &when)
             || given_up.any(has_failed)
-            || self.record.best_path_is_upset(search, (self.node, self.dest), &recently)
+            || self.best_path_is_upset(search, &recently)
     }
 
     /// Whether an event or a drain in `during` bears on the route.
     pub fn is_borne_on(&self, search: &mut Search, during: &Range<Nanos>) -> bool {
-        self.is_upset(during) || self.record.best_path_is_upset(search, (self.node, self.dest), during)
+        self.is_upset(during) || self.best_path_is_upset(search, during)
+    }
+
+    /// The route has a best path by the default rule, and one by the rule of each flow that starts at its node and runs.
+    fn best_path_is_upset(&self, search: &mut Search, during: &Range<Nanos>) -> bool {
+        let scenario = self.record.timeline.scenario;
+        let flows = self.flows().iter().filter(|_| self.record.has_rules).map(|&flow| &scenario.flows[flow]);
+        let own = flows.filter(|it| it.from == self.node && it.start < during.end && during.start < it.stop);
+        let mut rules = BTreeSet::from_iter(own.map(|flow| flow.rule).chain([0])).into_iter();
+        rules.any(|rule| {
+            self.record.best_path_is_upset(search, &scenario.rules[rule], (self.node, self.dest), during)
+        })
     }
 
     /// Whether one was on the route's ends, or on a path that it used then or came to use.

@@ -1,9 +1,9 @@
-//! The best that the empty network could do for each flow at any moment: the least delay and the least loss.
+//! The best that the empty network could do for each flow at any moment, within its rule: the least delay and the least loss.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use neap_scenario::{DirIx, FlowIx, Nanos, Network, PacketKind, SECOND, Scenario};
+use neap_scenario::{DirIx, FlowIx, Nanos, Network, PacketKind, Rule, SECOND, Scenario};
 
 use crate::distances::{DELAY_UNIT, Distances, INFINITE};
 use crate::terms::drops_most;
@@ -34,9 +34,10 @@ pub struct Ideal<'a> {
     phases: VecDeque<(Range<Nanos>, Vec<Best>)>,
 }
 
-/// The flows whose packets are of one kind, and so the same best paths.
+/// The flows that have one kind of packet and one rule, and so the same best paths.
 struct SameKind<'a> {
     kind: PacketKind,
+    rule: &'a Rule,
     flows: Vec<FlowIx>,
     delays: Distances<'a>,
     losses: Distances<'a>,
@@ -63,9 +64,13 @@ impl<'a> Ideal<'a> {
         let kind =
             |flow| PacketKind { port: kind(flow).port.filter(|it| blocked.contains(it)), ..kind(flow) };
         let mut by_kind = BTreeMap::<_, Vec<_>>::new();
-        (0..scenario.flows.len()).for_each(|flow| by_kind.entry(kind(flow)).or_default().push(flow));
-        let same_kind = |(kind, flows)| SameKind {
+        let has_rules = scenario.has_rules();
+        for (index, flow) in scenario.flows.iter().enumerate() {
+            by_kind.entry((kind(index), if has_rules { flow.rule } else { 0 })).or_default().push(index);
+        }
+        let same_kind = |((kind, rule), flows): ((_, usize), _)| SameKind {
             kind,
+            rule: &scenario.rules[rule],
             flows,
             delays: Distances::new(scenario),
             losses: Distances::new(scenario),
@@ -94,22 +99,30 @@ impl<'a> Ideal<'a> {
 
 impl SameKind<'_> {
     fn solve(&mut self, network: &Network, answers: &mut [Best]) {
-        let (scenario, kind) = (network.scenario(), self.kind);
+        let (scenario, kind, rule) = (network.scenario(), self.kind, self.rule);
         let flows = || self.flows.iter().map(|&index| (index, &scenario.flows[index]));
         let weights = |weigh: &dyn Fn(DirIx) -> f64| {
-            let usable = |dir| network.works(dir / 2) && !drops_most(network.params(dir), kind);
+            let usable = |dir| {
+                network.works(dir / 2) && rule.allows(scenario, dir) && !drops_most(network.params(dir), kind)
+            };
             let weight = |dir| if usable(dir) { (weigh(dir).round() as u32).max(1) } else { INFINITE };
             (0..scenario.dirs()).map(weight).collect()
         };
-        let delay = |dir| network.params(dir).empty_delay(kind.bytes);
+        let delay = |dir| network.params(dir).empty_delay(kind.bytes) + rule.price(scenario, dir);
+        let has_prices = scenario.tunnels.iter().any(|tunnel| tunnel.is_metered);
         self.delays.update(weights(&|dir| delay(dir) as f64 / DELAY_UNIT as f64), flows().map(|f| f.1.to));
 
         // Nearly always a path without loss exists, and no search is needed.
         let loss = |dir| network.params(dir).loss;
-        let clean = network.components_over(|tunnel| loss(2 * tunnel) + loss(2 * tunnel + 1) == 0.0);
+        let clean = network.components_over(|tunnel| {
+            loss(2 * tunnel) + loss(2 * tunnel + 1) == 0.0 && rule.allows(scenario, 2 * tunnel)
+        });
         let mut must_lose = Vec::new();
         for (index, flow) in flows() {
-            answers[index].delay_units = self.delays.between(flow.from, flow.to);
+            let path = has_prices.then(|| self.delays.path(flow.from, flow.to)).into_iter().flatten();
+            let price: Nanos = path.map(|dir| rule.price(scenario, dir)).sum();
+            answers[index].delay_units =
+                self.delays.between(flow.from, flow.to).saturating_sub((price / DELAY_UNIT) as u32);
             if answers[index].delay_units != INFINITE && clean[flow.from] != clean[flow.to] {
                 must_lose.push((index, flow));
             }

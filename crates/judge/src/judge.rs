@@ -14,12 +14,13 @@ use crate::flaps::Flaps;
 use crate::ideal::Ideal;
 use crate::load::Loads;
 use crate::locality::Locality;
-use crate::paths::{Bounds, Search};
+use crate::paths::{Bounds, Path, Search};
 use crate::period::Period;
 use crate::report::{self, LastMinute, Overall, Series, Severe, SomeFlows};
 use crate::restart::Restarts;
 use crate::room::{Fullness, Room};
 use crate::routes::{Routes, Steered};
+use crate::rules::Rules;
 use crate::sightings::{Sightings, distinct};
 use crate::stalls::Stalls;
 use crate::stuck::Drops;
@@ -55,6 +56,7 @@ pub struct Judge<'a> {
     unrouted: Unrouted,
     restarts: Restarts<'a>,
     stalls: Stalls,
+    rules: Rules,
 
     converged: Option<Nanos>,
     packets: u64,
@@ -99,6 +101,7 @@ impl<'a> Judge<'a> {
             unrouted: Unrouted::new(setup.mode),
             restarts: Restarts::new(scenario, setup.mode),
             stalls: Stalls::default(),
+            rules: Rules::default(),
             setup,
             timeline,
             converged: None,
@@ -163,8 +166,10 @@ impl<'a> Judge<'a> {
         self.tracks[flow].trace(&self.timeline, flow, sent..last_seen + 1, nodes);
     }
 
-    /// The path of a repair packet, or of a packet of which nothing else is known. It feeds only `revisits`.
+    /// The path of a repair packet, or of a packet of which nothing else is known. It feeds only `revisits` and
+    /// `rules.trespasses`.
     pub fn check_revisit(&mut self, flow: FlowIx, at: Nanos, hops: &[Hop]) {
+        self.rules.check_packet(&self.timeline, flow, at, hops);
         let is_back = |&at: &usize| hops[..at].iter().any(|earlier| earlier.node() == hops[at].node());
         if let Some(again) = (1..hops.len()).find(is_back) {
             self.revisits.add(at, || {
@@ -180,14 +185,17 @@ impl<'a> Judge<'a> {
     /// order of time for each flow.
     pub fn flow_path(&mut self, flow: FlowIx, at: Nanos, nodes: &[impl Copy + Into<Hop>], arrives: bool) {
         let (scenario, nodes) = (self.scenario, hops(nodes));
+        self.rules.check_packet(&self.timeline, flow, at, &nodes);
         self.tracks[flow].set_path(&self.timeline, flow, at, &nodes, arrives);
         self.set_delay(flow, at, Carrier::Originals, arrives.then(|| scenario.dirs_along(&nodes)));
     }
 
     /// In [`Mode::Sim`]: the path by which the protected flow's copies arrive from `at` on, if any. Call it in order of time.
     pub fn flow_covered(&mut self, flow: FlowIx, at: Nanos, path: Option<impl IntoIterator<Item = DirIx>>) {
+        let path = path.map(Path::from_iter);
+        self.rules.check_path(&self.timeline, flow, at, path.iter().flat_map(Path::dirs));
         self.tracks[flow].set_covered(at, path.is_some());
-        self.set_delay(flow, at, Carrier::Copies, path);
+        self.set_delay(flow, at, Carrier::Copies, path.as_ref().map(Path::dirs));
     }
 
     fn set_delay(
@@ -277,6 +285,7 @@ impl<'a> Judge<'a> {
         if sample.at < self.scenario.duration {
             self.loads.add(&self.timeline, &sample);
             self.fullness.add(&self.timeline, &sample);
+            self.rules.add_load(&self.timeline, &sample);
         }
     }
 
@@ -465,14 +474,16 @@ impl<'a> Judge<'a> {
             let stuck = self.drops.assess(timeline, room, flow, track, |_| true);
             let calm = |during: &Range<Nanos>| record.is_calm_for(search, flow, during);
             let severe = stuck.as_ref().and_then(|_| self.drops.assess(timeline, room, flow, track, calm));
-            (slow, [stuck, severe.map(|(at, example)| (at, example + ", long after any event"))])
+            let overpaid = rules::overpaid(timeline, room, flow, &track.paths);
+            (slow, [stuck, severe.map(|(at, example)| (at, example + ", long after any event")), overpaid])
         };
         let room = || (Room::new(timeline, &self.fullness, self.bounds.search()), self.bounds.search());
         let (slow, stuck): (Vec<_>, Vec<_>) =
             self.tracks.par_iter().enumerate().with_min_len(256).map_init(room, beside_room).unzip();
         let slow_flows = self.locality.sum(slow);
-        let (mut stuck_flows, mut severely_stuck) = (Tally::default(), Tally::default());
-        for [stuck, severe] in stuck {
+        let [mut stuck_flows, mut severely_stuck, mut overpaying] = [(); 3].map(|()| Tally::default());
+        for [stuck, severe, overpaid] in stuck {
+            overpaying.extend(overpaid);
             stuck_flows.extend(stuck);
             severely_stuck.extend(severe);
         }
@@ -580,6 +591,7 @@ impl<'a> Judge<'a> {
                 .as_ref()
                 .map(|it| SomeFlows { raw_loss: it.raw_loss(), excess_ms: it.excess() }),
             found: found::report(timeline),
+            rules: self.rules.report(timeline, &overpaying),
             false_down_examples: self.false_downs.examples,
             sim: None,
             run: None,
@@ -592,6 +604,7 @@ impl<'a> Judge<'a> {
             early_transit: self.early_transit,
             slow_flows: [slow_flows.too_long, slow_flows.severe],
             stuck_flows: [stuck_flows, severely_stuck],
+            rules: [self.rules.trespasses, overpaying],
             restarts: self.restarts.count,
             judged_for_delay: slow_flows.judged,
             judged_for_loss: stuck::judged(scenario),

@@ -29,6 +29,7 @@ pub mod report;
 mod restart;
 mod room;
 mod routes;
+mod rules;
 mod sightings;
 mod stalls;
 mod stuck;

@@ -287,7 +287,7 @@ impl Locality {
         if record.last_minute.is_telling(self.mode) {
             let mean = record.last_minute.mean();
             let (stay, below) = (mean.stay(flow), mean.below(self.mode));
-            slowness.over_2x_any = record.bound < below && room.any_below(&stay, below);
+            slowness.over_2x_any = record.bound < below && room.any_below(&stay, paths, below);
             slowness.over_2x = slowness.over_2x_any && room.with_room(&stay, paths, below).is_some();
         }
         slowness

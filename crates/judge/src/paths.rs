@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use neap_scenario::{DirIx, Hop, Nanos, NodeIx, Scenario};
+use neap_scenario::{DirIx, Hop, Nanos, NodeIx, Rule, Scenario};
 use smallvec::SmallVec;
 
 use crate::distances::{DELAY_UNIT, Distances, INFINITE};
@@ -130,8 +130,22 @@ pub struct Search<'a> {
 }
 
 impl Search<'_> {
+    /// The path that the rule likes best, if its delay and its price add up to less than `below`, and that sum.
+    pub fn best(
+        &mut self,
+        rule: &Rule,
+        ends: (NodeIx, NodeIx),
+        below: Nanos,
+        delay: impl Fn(DirIx) -> Option<Nanos>,
+    ) -> Option<(Nanos, Path)> {
+        let scenario = self.bounds.scenario;
+        self.fastest(ends, below, |dir| {
+            Some(rule.allows(scenario, dir).then(|| delay(dir))?? + rule.price(scenario, dir))
+        })
+    }
+
     /// The fastest path that takes less than `below`, and its delay. A `delay` of `None` bars a direction.
-    pub fn fastest(
+    fn fastest(
         &mut self,
         (from, to): (NodeIx, NodeIx),
         below: Nanos,

@@ -1,9 +1,9 @@
 //! The yardstick for excess delay: an all-knowing greedy placement of the steady flows.
 
-use neap_scenario::{DirIx, FlowKind, Nanos};
+use neap_scenario::{DirIx, FlowKind, Metered, Nanos};
 use rayon::prelude::*;
 
-use crate::paths::Bounds;
+use crate::paths::{Bounds, Path};
 use crate::terms::FULL;
 use crate::timeline::Timeline;
 
@@ -21,7 +21,7 @@ pub fn ideal_p99_ms(timeline: &Timeline, bounds: &Bounds) -> Option<f64> {
     Some(*excesses.select_nth_unstable(rank).1 as f64 / 1e6)
 }
 
-/// Puts each flow, smallest first, on the fastest path that it does not overfill, and returns their excesses. One that
+/// Puts each flow, smallest first, on the best path that its rule allows and that it does not overfill, and returns their excesses. One that
 /// fits nowhere is left out.
 fn place(timeline: &Timeline, bounds: &Bounds, time: Nanos) -> Vec<Nanos> {
     let scenario = timeline.scenario;
@@ -41,15 +41,19 @@ fn place(timeline: &Timeline, bounds: &Bounds, time: Nanos) -> Vec<Nanos> {
             load_bps[timeline.queue(dir, time)] + timeline.load_bps(index)
                 <= FULL * timeline.params(dir, time).rate_bps
         };
-        let Some((best, path)) = search.fastest((flow.from, flow.to), Nanos::MAX, delay) else { continue };
+        let (rule, ends) = (timeline.rule(index), (flow.from, flow.to));
+        let Some((best, path)) = search.best(rule, ends, Nanos::MAX, delay) else { continue };
+        let best_price = timeline.price(index, &path);
         let best_fits = path.dirs().all(fits);
         let placed = match best_fits {
             true => Some((best, path)),
-            false => search.fastest((flow.from, flow.to), Nanos::MAX, |dir| delay(dir).filter(|_| fits(dir))),
+            false => search.best(rule, ends, Nanos::MAX, |dir| delay(dir).filter(|_| fits(dir))),
         };
-        if let Some((total, path)) = placed {
+        let may_pay =
+            |path: &Path| rule.metered != Metered::Failure || timeline.price(index, path) <= best_price;
+        if let Some((total, path)) = placed.filter(|(_, path)| may_pay(path)) {
             path.dirs().for_each(|dir| load_bps[timeline.queue(dir, time)] += timeline.load_bps(index));
-            excesses.push(total.saturating_sub(best));
+            excesses.push((total - timeline.price(index, &path)).saturating_sub(best - best_price));
         }
     }
     excesses

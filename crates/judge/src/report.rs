@@ -69,6 +69,9 @@ pub struct Report {
     /// `None` if the scenario has no possible tunnels.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub found: Option<Found>,
+    /// `None` if the scenario has neither a metered tunnel nor a flow that is bound.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rules: Option<Rules>,
     /// The first few working tunnels that were declared dead.
     pub false_down_examples: Vec<String>,
 
@@ -198,6 +201,18 @@ pub struct Excess {
     pub p50: f64,
     pub p99: f64,
     pub max: f64,
+}
+
+/// How the rules about paths were kept, and what the metered tunnels carried.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rules {
+    /// Packets that crossed a tunnel or reached a node that their rule forbids.
+    pub trespasses: u64,
+    /// Flows that stayed on a metered tunnel for 70 s on end without need.
+    pub overpaying_flows: u64,
+    /// All that was offered to the metered tunnels, control packets and tests included.
+    pub metered_gbit: f64,
+    pub last_minute_metered_mbit: f64,
 }
 
 /// What has become of the possible tunnels.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, QueueIx, SECOND};
+use neap_scenario::{DirIx, FlowIx, FlowKind, MILLISECOND, Metered, Nanos, QueueIx, SECOND};
 
 use crate::TunnelSample;
 use crate::paths::{Path, PathLog, Search};
@@ -94,49 +94,111 @@ impl<'a> Room<'a> {
         Self { timeline, fullness, search, found: None }
     }
 
-    /// The delay of a path that had room throughout the stay, and takes less than `below`.
+    /// The delay of a path that the flow may use, that had room throughout the stay, and that takes less than `below`.
     pub fn with_room(&mut self, stay: &Stay, paths: &PathLog, below: Nanos) -> Option<Nanos> {
-        let (timeline, fullness) = (self.timeline, self.fullness);
-        let (flow, kind) = (&timeline.scenario.flows[stay.flow], timeline.kind(stay.flow));
-        let own = paths.at(stay.during.start.midpoint(stay.during.end));
-        // Up to the queue that drops it, a steady flow is there in full.
-        let drops = |dir: DirIx| {
-            fullness.mean(timeline.queue(dir, stay.during.start), &stay.during) >= ROOM_BELOW_LOAD
-                || timeline.params(dir, stay.during.start).loss_of_data(kind) >= ROOM_BELOW_LOSS
+        let (timeline, has_room) = (self.timeline, has_room(self.timeline, self.fullness, stay, paths));
+        let delay = |dir| {
+            lasting_delay(timeline, stay, dir, |dir, time| {
+                is_sound(timeline, stay, dir, time) && has_room(dir, time)
+            })
         };
-        let own = || own.into_iter().flat_map(Path::dirs);
-        let whole_hops = own().position(drops).filter(|_| flow.kind == FlowKind::Steady).unwrap_or(0);
-        let has_room = |dir: DirIx, time: Nanos| {
-            let (params, queue) = (timeline.params(dir, time), timeline.queue(dir, time));
-            // A bulk flow with room would rise to its ceiling.
-            let carried = match own().position(|dir| timeline.queue(dir, time) == queue) {
-                Some(hop) if hop < whole_hops => 1.0,
-                Some(_) => (stay.delivered_bps / flow.rate_bps).min(1.0),
-                None => 0.0,
-            };
-            let more_bps = timeline.load_bps(stay.flow) * (1.0 - carried);
-            let (sender, receiver) = timeline.scenario.ends(dir);
-            fullness.mean(queue, &stay.during) + more_bps / params.rate_bps < ROOM_BELOW_LOAD
-                && params.loss_of_data(kind) < ROOM_BELOW_LOSS
-                && !timeline.is_drained(flow.from, dir, time)
-                && timeline.throttle(sender, time).or(timeline.throttle(receiver, time)).is_none()
-        };
-        let delay = |dir| lasting_delay(timeline, stay, dir, has_room);
-        let known = self.found.as_ref().filter(|found| found.0 == stay.flow);
+        let known = self
+            .found
+            .as_ref()
+            .filter(|found| found.0 == stay.flow && timeline.price(stay.flow, &found.1) == 0);
         let again = known.and_then(|(_, path)| path.dirs().map(delay).sum::<Option<Nanos>>());
         again.filter(|&total| total < below).or_else(|| {
-            let (total, path) = self.search.fastest((flow.from, flow.to), below, delay)?;
+            let (total, path) = self.usable(stay, paths, below, delay)?;
             self.found = Some((stay.flow, path));
             Some(total)
         })
     }
 
-    /// Whether any path that worked throughout the stay, full or not, takes less than `below`.
-    pub fn any_below(&mut self, stay: &Stay, below: Nanos) -> bool {
-        let (timeline, flow) = (self.timeline, &self.timeline.scenario.flows[stay.flow]);
-        let delay = |dir| lasting_delay(timeline, stay, dir, |_, _| true);
-        self.search.fastest((flow.from, flow.to), below, delay).is_some()
+    /// Whether any path that the flow may use and that worked throughout the stay, full or not, takes less than `below`.
+    pub fn any_below(&mut self, stay: &Stay, paths: &PathLog, below: Nanos) -> bool {
+        let timeline = self.timeline;
+        self.usable(stay, paths, below, |dir| lasting_delay(timeline, stay, dir, |_, _| true)).is_some()
     }
+
+    /// The path that the flow's rule likes best and its delay, if that is less than `below`. It may cost more than the
+    /// flow's own path only if the rule lets it pay for what it gains, or for room. `below` is then at most half of the
+    /// flow's delay, or is unlimited.
+    fn usable(
+        &mut self,
+        stay: &Stay,
+        paths: &PathLog,
+        below: Nanos,
+        delay: impl Fn(DirIx) -> Option<Nanos>,
+    ) -> Option<(Nanos, Path)> {
+        let (timeline, rule) = (self.timeline, self.timeline.rule(stay.flow));
+        let flow = &timeline.scenario.flows[stay.flow];
+        let own = paths.at(stay.during.start.midpoint(stay.during.end)).filter(|path| path.dirs().len() > 0);
+        let paid = own.map(|path| timeline.price(stay.flow, path));
+        let allowance = if matches!(rule.metered, Metered::Saving(_)) { below } else { 0 };
+        let limit = below.saturating_add(allowance).saturating_add(paid.unwrap_or(0));
+        let (total, path) = self.search.best(rule, (flow.from, flow.to), limit, delay)?;
+        let price = timeline.price(stay.flow, &path);
+        let may_pay = rule.metered != Metered::Failure || paid.is_none_or(|paid| price <= paid);
+        (total - price < below && may_pay).then(|| (total - price, path))
+    }
+
+    /// Whether the flow's rule would have had it take a path with fewer metered tunnels than its `own`, throughout the
+    /// stay. That path needs no room where the flow is no overflow.
+    pub fn has_cheaper(&mut self, stay: &Stay, paths: &PathLog, own: &Path) -> bool {
+        let (timeline, has_room) = (self.timeline, has_room(self.timeline, self.fullness, stay, paths));
+        let (flow, rule) = (&timeline.scenario.flows[stay.flow], timeline.rule(stay.flow));
+        let suits = |dir, time| {
+            let fills = flow.kind == FlowKind::Bulk && flow.rate_bps >= timeline.params(dir, time).rate_bps;
+            is_sound(timeline, stay, dir, time)
+                && (rule.metered == Metered::Failure || fills || has_room(dir, time))
+        };
+        let delay = |dir| lasting_delay(timeline, stay, dir, |_, _| true);
+        let Some(own_delay) = own.dirs().map(delay).sum::<Option<Nanos>>() else { return false };
+        // A saving that falls short by a little is below measurement.
+        let (paid, doubt) = (timeline.price(stay.flow, own), MILLISECOND + own_delay / 8);
+        let below = (own_delay + paid).saturating_sub(doubt);
+        let best = self
+            .search
+            .best(rule, (flow.from, flow.to), below, |dir| lasting_delay(timeline, stay, dir, suits));
+        best.is_some_and(|(_, path)| timeline.price(stay.flow, &path) < paid)
+    }
+}
+
+/// Returns a test of whether a direction's queue would have had room for the flow.
+fn has_room<'a>(
+    timeline: &'a Timeline,
+    fullness: &'a Fullness,
+    stay: &'a Stay,
+    paths: &'a PathLog,
+) -> impl Fn(DirIx, Nanos) -> bool + Copy {
+    let (flow, kind) = (&timeline.scenario.flows[stay.flow], timeline.kind(stay.flow));
+    let own = paths.at(stay.during.start.midpoint(stay.during.end));
+    // Up to the queue that drops it, a steady flow is there in full.
+    let drops = |dir: DirIx| {
+        fullness.mean(timeline.queue(dir, stay.during.start), &stay.during) >= ROOM_BELOW_LOAD
+            || timeline.params(dir, stay.during.start).loss_of_data(kind) >= ROOM_BELOW_LOSS
+    };
+    let own = move || own.into_iter().flat_map(Path::dirs);
+    let whole_hops = own().position(drops).filter(|_| flow.kind == FlowKind::Steady).unwrap_or(0);
+    move |dir, time| {
+        let queue = timeline.queue(dir, time);
+        // A bulk flow with room would rise to its ceiling.
+        let carried = match own().position(|dir| timeline.queue(dir, time) == queue) {
+            Some(hop) if hop < whole_hops => 1.0,
+            Some(_) => (stay.delivered_bps / flow.rate_bps).min(1.0),
+            None => 0.0,
+        };
+        let more_bps = timeline.load_bps(stay.flow) * (1.0 - carried);
+        fullness.mean(queue, &stay.during) + more_bps / timeline.params(dir, time).rate_bps < ROOM_BELOW_LOAD
+    }
+}
+
+/// Whether the direction loses little of the flow by itself, and nothing on it is drained or throttled.
+fn is_sound(timeline: &Timeline, stay: &Stay, dir: DirIx, time: Nanos) -> bool {
+    let (sender, receiver) = timeline.scenario.ends(dir);
+    timeline.params(dir, time).loss_of_data(timeline.kind(stay.flow)) < ROOM_BELOW_LOSS
+        && !timeline.is_drained(timeline.scenario.flows[stay.flow].from, dir, time)
+        && timeline.throttle(sender, time).or(timeline.throttle(receiver, time)).is_none()
 }
 
 /// The tunnel's delay, as far as the subject can know it. `None` unless the tunnel works

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::report::{Excess, Found, Promise, Protected, Report, Severe, SomeFlows, Waits};
+use crate::report::{Excess, Found, Promise, Protected, Report, Rules, Severe, SomeFlows, Waits};
 use crate::{Mode, Verdict};
 
 /// With more faults than this, only the worst are listed.
@@ -122,6 +122,13 @@ impl fmt::Display for Report {
             let last = found.last_change_s.map_or(String::new(), |s| format!(", last change at {s:.0} s"));
             writeln!(f, "  {:<21}{open} of {possible} open, {closed} closed{last}", "found tunnels")?;
             writeln!(f, "  {:<21}{excess} in the last minute", "over all possible")?;
+        }
+        if let Some(Rules { metered_gbit, last_minute_metered_mbit: mbit, .. }) = self.rules {
+            writeln!(
+                f,
+                "  {:<21}{metered_gbit:.3} Gbit, {mbit:.2} Mbit/s in the last minute",
+                "on metered tunnels"
+            )?;
         }
         let mut faults: Vec<_> = self.outage_s.faults.iter().collect();
         faults.sort_by(|x, y| y.outage.max.total_cmp(&x.outage.max));

@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use neap_scenario::{
-    Action, DirIx, FlowIx, Nanos, Network, NodeIx, PacketKind, Params, QueueIx, SECOND, Scenario, Throttle,
-    TunnelIx,
+    Action, DirIx, FlowIx, Nanos, Network, NodeIx, PacketKind, Params, QueueIx, Rule, SECOND, Scenario,
+    Throttle, TunnelIx,
 };
 
 use crate::Delays;
+use crate::paths::Path;
 use crate::terms::SOUND_DRIFT_PPM;
 use crate::terms::drops_most;
 
@@ -236,6 +237,15 @@ impl<'a> Timeline<'a> {
         self.scenario.flows[flow].packet_kind(self.packet_bytes)
     }
 
+    pub fn rule(&self, flow: FlowIx) -> &'a Rule {
+        &self.scenario.rules[self.scenario.flows[flow].rule]
+    }
+
+    /// What the path's metered tunnels count for under the flow's rule.
+    pub fn price(&self, flow: FlowIx, path: &Path) -> Nanos {
+        path.dirs().map(|dir| self.rule(flow).price(self.scenario, dir)).sum()
+    }
+
     /// The flow's rate on a tunnel, headers included.
     pub fn load_bps(&self, flow: FlowIx) -> f64 {
         let spec = &self.scenario.flows[flow];
@@ -386,21 +396,25 @@ impl<'a> Timeline<'a> {
         self.scenario.joins([a, b], label, |tunnel| passes(2 * tunnel) && passes(2 * tunnel + 1))
     }
 
-    /// Whether the flow's ends are alive, and connected by tunnels that have not failed for it.
+    /// Whether the flow's ends are alive, and connected by tunnels that its rule allows and that have not failed for it.
     pub fn connected(&self, flow: FlowIx, time: Nanos) -> bool {
         let (from, to) = (self.scenario.flows[flow].from, self.scenario.flows[flow].to);
-        self.joined(from, to, time)
-            || self.labels_are_partial
-                && self.is_running(to, time)
-                && self.reaches(from, to, self.kind(flow), time)
+        let reaches = || self.is_running(to, time) && self.reaches(flow, time);
+        match self.joined(from, to, time) {
+            true => !self.rule(flow).is_bound() || reaches(),
+            false => self.labels_are_partial && reaches(),
+        }
     }
 
-    fn reaches(&self, from: NodeIx, to: NodeIx, kind: PacketKind, time: Nanos) -> bool {
+    fn reaches(&self, flow: FlowIx, time: Nanos) -> bool {
+        let (from, to, kind) =
+            (self.scenario.flows[flow].from, self.scenario.flows[flow].to, self.kind(flow));
         let (mut seen, mut open) = (vec![false; self.nodes.len()], vec![from]);
         while let Some(node) = open.pop().filter(|_| !seen[to]) {
             for &(next, dir) in &self.scenario.nodes[node].links {
                 if !seen[next]
                     && self.scenario.may_enter(next, to)
+                    && self.rule(flow).allows(self.scenario, dir)
                     && self.empty_delay(dir, kind, time).is_some()
                 {
                     seen[next] = true;

@@ -2,7 +2,7 @@
 
 use neap_scenario::to_seconds;
 
-use crate::report::{Promise, Report, Verdict};
+use crate::report::{Promise, Report, Rules, Verdict};
 use crate::tally::Tally;
 use crate::terms::PATIENCE;
 
@@ -14,6 +14,7 @@ pub struct Findings {
     pub early_transit: Tally,
     pub slow_flows: [Tally; 2],
     pub stuck_flows: [Tally; 2],
+    pub rules: [Tally; 2],
     pub restarts: u64,
     /// How many flows ran for long enough to be found slow, and to be found stuck.
     pub judged_for_delay: usize,
@@ -62,7 +63,13 @@ pub fn promises(report: &Report, findings: Findings) -> Vec<Promise> {
     let herding = format!("{stuck_flows} of {} flows stuck in queues beside room", findings.judged_for_loss);
 
     let routes_seen = packets > 0 || report.flaps.is_some();
-    vec![
+    let rules = report.rules.map(|Rules { trespasses, overpaying_flows, .. }| {
+        let evidence = format!(
+            "{trespasses} packets out of bounds, {overpaying_flows} flows metered without need for 70 s"
+        );
+        promise("rules", findings.rules, packets > 0, evidence)
+    });
+    let always = [
         promise("loop_freedom", findings.loops, packets > 0 || report.table_loops.is_some(), loops),
         promise(
             "bounded_flapping",
@@ -74,5 +81,6 @@ pub fn promises(report: &Report, findings: Findings) -> Vec<Promise> {
         promise("safe_restart", [findings.early_transit], findings.restarts > 0, restart),
         promise("locality", findings.slow_flows, findings.judged_for_delay > 0, locality),
         promise("no_herding", findings.stuck_flows, findings.judged_for_loss > 0, herding),
-    ]
+    ];
+    always.into_iter().chain(rules).collect()
 }

@@ -3,8 +3,9 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::Result;
-use neap_scenario::generate::{Herd, Provider, Sessions, on_one_host};
+use anyhow::{Context, Result};
+use neap_scenario::file::ScenarioFile;
+use neap_scenario::generate::{Herd, Provider, Sessions, on_one_host, with_rules};
 
 use crate::trial::write_file;
 
@@ -50,6 +51,16 @@ pub enum Args {
         #[command(flatten)]
         output: Output,
     },
+    /// Another scenario, with some of its long tunnels metered and some of its flows given rules
+    Rules {
+        scenario: PathBuf,
+        /// The share of the long tunnels to meter, of the flows to bind to a region, and of those to give a `metered`
+        #[arg(long, default_value_t = 0.1)]
+        share: f64,
+        /// Write the scenario here instead of to standard output
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -71,26 +82,38 @@ pub struct Output {
 }
 
 pub fn generate(args: Args) -> Result<()> {
-    let (Args::Provider { output, .. } | Args::Herd { output, .. }) = &args;
-    let (seed, duration_s) = (output.seed, output.duration);
-    let mut file = match args {
-        Args::Provider { nodes, sites, tunnels, flows, load, faults, churn, .. } => {
-            Provider { seed, duration_s, nodes, sites, tunnels, flows, load, faults, churn }.generate()?
+    let (file, out) = match args {
+        Args::Provider { nodes, sites, tunnels, flows, load, faults, churn, output } => {
+            let (seed, duration_s) = (output.seed, output.duration);
+            let provider = Provider { seed, duration_s, nodes, sites, tunnels, flows, load, faults, churn };
+            (output.applied_to(provider.generate()?)?, output.out)
         }
-        Args::Herd { senders, roads, flows, load, .. } => {
-            Herd { seed, duration_s, senders, roads, flows, load }.generate()?
+        Args::Herd { senders, roads, flows, load, output } => {
+            let herd = Herd { seed: output.seed, duration_s: output.duration, senders, roads, flows, load };
+            (output.applied_to(herd.generate()?)?, output.out)
+        }
+        Args::Rules { scenario, share, out } => {
+            let mut file = ScenarioFile::read(&scenario).with_context(|| scenario.display().to_string())?;
+            with_rules(&mut file, share)?;
+            (file, out)
         }
     };
-    if let Some(mean_s) = output.sessions {
-        file.flows = Sessions { seed, duration_s, mean_s }.of(&file.flows)?;
-    }
-    if let Some(cores) = output.cores {
-        on_one_host(&mut file, cores);
-    }
     // Options that are each in range can still add up to a scenario that is past a limit.
     file.resolve()?;
-    match &output.out {
+    match &out {
         Some(path) => write_file(path, &file.to_json()),
         None => Ok(io::stdout().write_all(file.to_json().as_bytes())?),
+    }
+}
+
+impl Output {
+    fn applied_to(&self, mut file: ScenarioFile) -> Result<ScenarioFile> {
+        if let Some(mean_s) = self.sessions {
+            file.flows = Sessions { seed: self.seed, duration_s: self.duration, mean_s }.of(&file.flows)?;
+        }
+        if let Some(cores) = self.cores {
+            on_one_host(&mut file, cores);
+        }
+        Ok(file)
     }
 }

@@ -21,7 +21,7 @@ use crate::trial::{Progress, write_file};
 #[derive(clap::Args)]
 #[command(mut_arg("trace", |trace| trace.requires("replay")))]
 pub struct Args {
-    /// What to draw: herds and priorities at peak, faults on still lines, restless lines and hosts, sites with leaves, protected flows, or crowds of routes
+    /// What to draw: herds and priorities at peak, faults on still lines, restless lines and hosts, sites with leaves, protected flows, crowds of routes, or rules
     #[arg(long, value_name = "NAME", default_value = Family::Peak.name(), value_parser = Family::ALL.map(Family::name))]
     family: String,
     /// Try each seed from A up to, but not including, B

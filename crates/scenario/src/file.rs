@@ -17,6 +17,8 @@ pub const MAX_PARALLEL: usize = 64;
 /// Of one host.
 pub const MAX_BUSY_SPELLS: usize = 100;
 pub const MAX_FLOWS: usize = 500_000;
+/// Different pairs of a flow's `metered` and `within`.
+pub const MAX_RULES: usize = 1_000;
 pub const MAX_EVENTS: usize = 20_000;
 pub const MAX_DURATION_S: f64 = 86_400.0;
 /// The version of the format. A file that states none is of version 1.
@@ -99,6 +101,8 @@ pub struct NodeEntry {
     pub discover: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub host: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tags: Vec<String>,
 }
 
 #[serde_with::skip_serializing_none]
@@ -158,6 +162,7 @@ pub struct TunnelEntry {
     pub cross_flows: Option<u16>,
     /// The `name` of an entry of the scenario's `shared_bursts`.
     pub shared_bursts: Option<String>,
+    pub metered: Option<bool>,
 }
 
 /// Bursts of loss that strike several tunnels at the same moments.
@@ -186,6 +191,10 @@ pub struct FlowEntry {
     pub port: Option<u16>,
     pub on_ms: Option<f64>,
     pub off_ms: Option<f64>,
+    /// The text of a [`Metered`](crate::Metered).
+    pub metered: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub within: Vec<String>,
 }
 
 /// The priority that the daemons are to give a flow.

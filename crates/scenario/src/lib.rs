@@ -12,6 +12,7 @@ mod network;
 mod pipe;
 mod queue;
 mod resolve;
+mod rules;
 mod time;
 
 pub use bursts::SharedBursts;
@@ -20,4 +21,5 @@ pub use model::*;
 pub use network::{Network, NodeState};
 pub use pipe::{Dropped, Payload, Pipe, Underlay};
 pub use queue::Grain;
+pub use rules::{Metered, Rule, RuleIx};
 pub use time::{MILLISECOND, Nanos, SECOND, from_seconds, to_seconds};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::file::ScenarioFile;
 pub use crate::file::{Arrivals, Disk, FlowKind, Priority};
 use crate::time::{MILLISECOND, Nanos, SECOND};
-use crate::{Error, SharedBursts};
+use crate::{Error, Rule, RuleIx, SharedBursts};
 
 /// An index into [`Scenario::nodes`].
 pub type NodeIx = usize;
@@ -66,6 +66,8 @@ pub struct Scenario {
     /// The names of the queues that directions share, at any time.
     pub uplinks: Vec<String>,
     pub flows: Vec<Flow>,
+    /// The first is the default, whether or not a flow has it.
+    pub rules: Vec<Rule>,
     /// By time, then in the file's order. All lie before `duration`, and each is possible in the state
     /// that the earlier ones leave.
     pub events: Vec<Event>,
@@ -88,8 +90,9 @@ pub struct Node {
     /// Whether it may relay at all, and whether only as a last resort. Both hold for the whole run.
     pub transit: bool,
     pub drained: bool,
-    /// It has not opted out of finding tunnels.
+    /// It may find tunnels: it has not opted out, and has no metered tunnel or has opted in.
     pub discover: bool,
+    pub tags: Vec<String>,
     /// For each tunnel, the neighbour and the direction that leads to it, sorted.
     pub links: Vec<(NodeIx, DirIx)>,
     /// Without one, the node's work takes no time.
@@ -123,6 +126,7 @@ pub struct Tunnel {
     pub name: Option<String>,
     /// How many earlier tunnels join the same two nodes.
     pub nth: u8,
+    pub is_metered: bool,
     /// It is only a direct path until the daemons open a tunnel on it. No other joins the same two nodes.
     pub is_possible: bool,
     /// At time 0: from `a` to `b`, and back.
@@ -282,6 +286,7 @@ pub struct Flow {
     /// The port of its server. A flow without one stands for many, of no particular service.
     pub port: Option<u16>,
     pub pulse: Option<Pulse>,
+    pub rule: RuleIx,
 }
 
 /// A flow that sends in bursts is `on` from its start, then `off`, and so on. Its rate is the mean.

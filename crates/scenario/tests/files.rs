@@ -64,6 +64,8 @@ fn errors_name_the_field_and_the_remedy() {
             "no node",
         ),
         ("/discover", json!({"most": 3}), "discover", "goes with `possible`"),
+        ("/flows/0/metered", json!("soon"), "flows[0].metered", "such as \"10ms\""),
+        ("/flows/0/within", json!(["eu"]), "flows[0].within", "no node has the tag"),
         ("/flows/0/off_ms", json!(100), "flows[0].on_ms", "give both"),
         ("/flows/0/arrivals", json!("bursty"), "flows[0].arrivals", "`random`"),
         ("/flows/0/packet_bytes", json!(70_000), "flows[0].packet_bytes", "use 28 to 65535"),

@@ -8,9 +8,12 @@ mod flow;
 mod load;
 mod repair;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 
-use neap_core::{FlowId, LinkId, PathId, PathLabel, PathTest, Priority, Table, Verdict};
+use neap_core::{
+    FlowId, LinkId, NodeId, PathId, PathLabel, PathTest, Priority, RuleId, Steering, Table, Verdict,
+};
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Params, Scenario};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
@@ -23,6 +26,7 @@ use self::load::{Load, Sum};
 use crate::counts::{Ramp, Stream};
 use crate::meters::{FlowLabel, Meters};
 use crate::queue::Queue;
+use crate::rules::rule_id;
 use crate::tables::Tables;
 use crate::wire::{Shares, Wire};
 use crate::work_list::WorkList;
@@ -45,6 +49,9 @@ pub struct Fluid<'a> {
     pub daemons: Vec<Daemon>,
     /// The flows in whose likeness their ingress tests a path.
     tested: BTreeSet<u32>,
+    /// The flows whose packets their ingress holds until their rule has a path, and whether one has just joined them.
+    held: BTreeSet<u32>,
+    pub has_newly_held: bool,
     /// Flows whose path may have changed.
     pub to_route: WorkList,
     to_rate: WorkList,
@@ -107,7 +114,9 @@ impl<'a> Fluid<'a> {
                     neap_scenario::Priority::Normal => Priority::Normal,
                     neap_scenario::Priority::Low => Priority::Low,
                 },
+                rule: rule_id(scenario, flow.rule),
                 running: false,
+                is_held: false,
                 lit: false,
                 last_delay: None,
                 hops: Vec::new(),
@@ -138,6 +147,8 @@ impl<'a> Fluid<'a> {
             sourced: vec![BTreeSet::new(); scenario.nodes.len()],
             passing: FxHashMap::default(),
             tested: BTreeSet::new(),
+            held: BTreeSet::new(),
+            has_newly_held: false,
             daemons: vec![Daemon::default(); scenario.nodes.len()],
         }
     }
@@ -285,16 +296,18 @@ impl<'a> Fluid<'a> {
                     .into_iter()
                     .for_each(|copy| self.to_route.add(copy as u32));
                 let [from, to] = [old, new].map(|table| self.flows[index as usize].waypoints(table));
-                if after
+                let steering = [old, new].map(|table| self.flows[index as usize].steering(table));
+                if steering[1]
+                    .detours()
                     .and_then(|it| it.test.as_ref())
                     .is_some_and(|it| it.flow == Some(self.flows[index as usize].id))
                 {
                     self.tested.insert(index);
                 }
-                if from != to {
+                if from != to || discriminant(&steering[0]) != discriminant(&steering[1]) {
                     self.to_route.add(index);
                 }
-                if from.1 != to.1 {
+                if from.1 != to.1 && steering.iter().all(|it| it.sends()) {
                     change.left.insert(from.1);
                     change.taken.insert(to.1);
                 }
@@ -306,8 +319,13 @@ impl<'a> Fluid<'a> {
                 change.left.extend(left);
                 change.taken.insert(taken);
             }
+            // A rule's first path is no change, as its flows had none. The router tells of any that replaces another.
+            let is_new_rule = |rule| before.iter().flat_map(|it| &it.ruled).all(|it| it.0 != rule);
+            let ruled = after.iter().flat_map(|it| &it.ruled).filter(|it| is_new_rule(it.0));
+            let firsts = Vec::from_iter(ruled.filter_map(|it| Some(it.1.as_ref()?.home)));
             let [before, after] = [before, after].map(|detours| detours.map_or(&[][..], |all| &all.paths));
             let added = after.iter().filter(|path| before.iter().all(|known| known.1 != path.1));
+            let added = added.filter(|path| !firsts.contains(&path.0));
             change.taken.extend(added.map(|path| &path.1[..]));
             changes.extend((!change.taken.is_empty()).then_some(change));
         }
@@ -357,7 +375,7 @@ impl<'a> Fluid<'a> {
             let on_path = others.filter(|(flow, _)| flow.path_id == Some(path));
             on_path.map(|(flow, spec)| if flow.tcp { flow.sent.bps } else { spec.rate_bps } * flow.inflation / 8.0).sum()
         };
-        let detours = table.detours(node_id(dest as NodeIx))?;
+        let detours = self.flows[index].steering(table).detours()?;
         Some(detours.place(self.flows[index].priority, self.flows[index].kinds(), load))
     }
 
@@ -371,8 +389,16 @@ impl<'a> Fluid<'a> {
             self.flows[index].path_id =
                 tables.table(at).and_then(|table| self.path_with_room(index, scenario, table));
         }
+        let steering = tables.table(at).map(|table| self.flows[index].steering(table));
+        self.flows[index].is_held = steering.is_some_and(|it| !it.sends());
+        if running && steering == Some(Steering::Pending) {
+            self.has_newly_held |= self.held.insert(index as u32);
+        } else {
+            self.held.remove(&(index as u32));
+        }
         let chosen = tables.table(at).map(|table| self.waypoints(index, table));
-        self.flows[index].path_id = chosen.map(|chosen| chosen.0);
+        self.flows[index].path_id =
+            chosen.map(|chosen| chosen.0).filter(|_| steering.is_some_and(Steering::sends));
         let mut waypoints = chosen.map_or(&[][..], |chosen| chosen.1);
         while let Some(table) = tables.forwarding(at).filter(|_| running) {
             let trail = self.flows[index].hops[..length].iter().map(|hop| node_id(hop.node as NodeIx));
@@ -380,7 +406,7 @@ impl<'a> Fluid<'a> {
             let verdict =
                 match self.flows[index].role.is_copy() && table.strays(dest, waypoint, trail.clone()) {
                     true => Verdict::NoRoute,
-                    false => table.forward(dest, waypoint, trail),
+                    false => self.flows[index].forward(table, waypoint, trail),
                 };
             let on_detour = matches!(verdict, Verdict::Send { on_detour: true, .. });
             waypoints = if on_detour { &waypoints[1..] } else { &[] };
@@ -412,6 +438,15 @@ impl<'a> Fluid<'a> {
         self.flows[index].lit = lit;
         self.to_rate.add(index as u32);
         changed
+    }
+
+    /// The destinations and rules for which each ingress holds packets.
+    pub fn wanted_paths(&self) -> BTreeMap<NodeIx, BTreeSet<(NodeId, RuleId)>> {
+        let mut wanted = BTreeMap::<_, BTreeSet<_>>::new();
+        for flow in self.held.iter().map(|&index| &self.flows[index as usize]) {
+            wanted.entry(flow.source as NodeIx).or_default().insert((flow.ends().1, flow.rule));
+        }
+        wanted
     }
 
     /// Brings the rate on every hop up to date.
@@ -458,7 +493,7 @@ impl<'a> Fluid<'a> {
         for index in std::mem::take(&mut self.tested) {
             let flow = &self.flows[index as usize];
             let test =
-                tables.table(flow.source as NodeIx).and_then(|it| it.detours(flow.ends().1)?.test.as_ref());
+                tables.table(flow.source as NodeIx).and_then(|it| flow.steering(it).detours()?.test.as_ref());
             let test = test.filter(|test| test.flow == Some(flow.id));
             let pps = flow.metered_pps().min(1.0 / PathTest::EVERY.as_secs());
             let both = test.map(|test| [pps, pps * self.share_arriving(flow, &test.links, scenario, tables)]);
@@ -476,7 +511,7 @@ impl<'a> Fluid<'a> {
     pub fn test_by_first_packet(&self, now: Nanos, index: FlowIx, scenario: &Scenario, tables: &Tables) {
         let flow = &self.flows[index];
         let test =
-            tables.table(flow.source as NodeIx).and_then(|it| it.detours(flow.ends().1)?.test.as_ref());
+            tables.table(flow.source as NodeIx).and_then(|it| flow.steering(it).detours()?.test.as_ref());
         if let Some(test) = test.filter(|test| flow.kinds().any(|kind| test.or_any.contains(&kind))) {
             let share = self.share_arriving(flow, &test.links, scenario, tables);
             self.meters.write().streams.add_test(now, flow.stream(PathLabel::TEST), share);
@@ -510,7 +545,11 @@ impl<'a> Fluid<'a> {
     /// Tells the ingress's meter of the flow's rate and path. It sees nothing while it does not forward.
     fn meter_flow(&mut self, now: Nanos, index: FlowIx) {
         let flow = &mut self.flows[index];
-        let bps = if flow.hops.is_empty() { 0 } else { (flow.sent.bps * flow.inflation).round() as u64 };
+        let bps = if flow.hops.is_empty() || flow.is_held {
+            0
+        } else {
+            (flow.sent.bps * flow.inflation).round() as u64
+        };
         let new = (flow.path_id.unwrap_or(PathId::VECTOR), bps);
         let old = std::mem::replace(&mut flow.metered, new);
         self.daemons[flow.source as usize].own.replace(old.1, bps, flow.bytes);
@@ -522,6 +561,7 @@ impl<'a> Fluid<'a> {
                 priority: flow.priority,
                 largest: flow.bytes as u16,
                 protected: flow.role != Role::Plain,
+                rule: flow.rule,
                 services: flow.services(),
             };
             self.meters.write().flows.change(

@@ -25,6 +25,7 @@ mod pool;
 mod queue;
 mod readings;
 mod routing_work;
+mod rules;
 pub mod search;
 mod sessions;
 mod streams;
@@ -69,8 +70,13 @@ pub struct Options<'a> {
 
 /// Runs a scenario to its end and returns the judge's report.
 pub fn simulate(scenario: &Scenario, options: Options, mut progress: impl FnMut(Progress)) -> Report {
+    simulate_observed(scenario, options, &mut progress)
+}
+
+/// The same, for a caller that wants to see what the flows and tunnels carry.
+pub fn simulate_observed(scenario: &Scenario, options: Options, observer: &mut dyn Observer) -> Report {
     with_world(scenario, options, |mut world| {
-        world.run(&mut progress);
+        world.run(observer);
         world.finish()
     })
 }
@@ -107,9 +113,17 @@ fn with_world<T>(scenario: &Scenario, options: Options, work: impl FnOnce(World)
     let (fleet, meters) = (Fleet::new(scenario, &mut rng), Meters::new(scenario));
     let watched = options.trace.as_ref().map(|trace| trace.watched().to_vec());
     let bare = setup.subject == laws::BARE;
-    let records = &host::records(scenario);
-    let env =
-        Environment { scenario, records, law, bare, prepare: options.prepare, meters: &meters, watched };
+    let (records, rules) = (&host::records(scenario), &rules::rules(scenario));
+    let env = Environment {
+        scenario,
+        records,
+        rules,
+        law,
+        bare,
+        prepare: options.prepare,
+        meters: &meters,
+        watched,
+    };
     let threads = options.threads.unwrap_or_else(rayon::current_num_threads);
     WorkerPool::scope(env, fleet.groups.len(), threads, |pool| {
         work(World::new(pool, fleet, Judge::new(scenario, setup), options.trace, &mut rng))

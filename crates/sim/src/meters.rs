@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use neap_core::{
-    Bursts, Ended, Flow, FlowId, FlowSent, NodeId, PathId, Priority, Rate, Sender, Services, Time,
+    Bursts, Ended, Flow, FlowId, FlowSent, NodeId, PathId, Priority, Rate, RuleId, Sender, Services, Time,
 };
 use neap_scenario::{DirIx, MILLISECOND, Nanos, NodeIx, Scenario, to_seconds};
 
@@ -38,6 +38,7 @@ pub struct FlowLabel {
     pub priority: Priority,
     pub largest: u16,
     pub protected: bool,
+    pub rule: RuleId,
     pub services: Option<Services>,
 }
 
@@ -200,22 +201,9 @@ fn flow(
     (&(dest, id), (gauge, label)): Entry<(NodeId, FlowId), FlowLabel>,
     rate: Rate,
 ) -> Flow {
-    let FlowLabel { path, elastic, priority, largest, protected, services } = *label;
+    let FlowLabel { path, elastic, priority, largest, protected, rule, services } = *label;
     let (began, bursts) = (gauge.first_seen(clock), gauge.bursts(clock.0, rate).filter(|_| !elastic));
-    Flow {
-        dest,
-        id,
-        path,
-        rate,
-        began,
-        elastic,
-        priority,
-        protected,
-        rule: <_>::default(),
-        largest,
-        bursts,
-        services,
-    }
+    Flow { dest, id, path, rate, began, elastic, priority, protected, rule, largest, bursts, services }
 }
 
 fn sender(clock: (Nanos, Time), (&key, (gauge, ())): Entry<SenderKey, ()>, rate: Rate) -> Sender {

@@ -12,6 +12,7 @@ mod parallel;
 mod protected;
 mod repair;
 mod restart;
+mod rules;
 mod severe;
 
 use neap_judge::*;
@@ -32,14 +33,17 @@ const A_TO_D: DirIx = 8;
 
 /// It lasts 200 s, and has two flows of 10 Mbit/s from A to D.
 fn diamond(events: Value) -> Scenario {
+    Scenario::from_json(&diamond_file(events).to_string()).unwrap()
+}
+
+fn diamond_file(events: Value) -> Value {
     let tunnel = |a, b, delay_ms: f64| json!({"a": a, "b": b, "delay_ms": delay_ms, "rate_mbit": 100});
     let flow = json!({"from": "A", "to": "D", "rate_mbit": 10});
-    let file = json!({
+    json!({
         "name": "diamond", "duration_s": 200, "events": events, "flows": [flow, flow],
         "nodes": [{"name": "A"}, {"name": "B"}, {"name": "C"}, {"name": "D"}],
         "tunnels": [tunnel("A", "B", 5.), tunnel("B", "D", 5.), tunnel("A", "C", 7.5), tunnel("C", "D", 7.5), tunnel("A", "D", 40.)],
-    });
-    Scenario::from_json(&file.to_string()).unwrap()
+    })
 }
 
 fn setup(mode: Mode) -> Setup {

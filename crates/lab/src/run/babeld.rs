@@ -12,8 +12,8 @@ use netlink_packet_route::route::{RouteMessage, RouteProtocol, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::daemon::{Daemon, NodeFiles};
-use super::hosts;
 use super::lab::Lab;
+use super::{classes, hosts};
 
 /// Quick hellos, and a cost that is nearly linear in delay.
 const TUNED: &str = "hello-interval 0.5 update-interval 10 split-horizon true rxcost 8 \
@@ -41,7 +41,9 @@ impl Daemon for Babeld {
             for route in routes(&mut netlink)? {
                 netlink.change_one(Message::DelRoute(route))?;
             }
-            netlink.add_address(hosts::LOOPBACK, IpAddr::V6(hosts::ipv6(node)).into())?;
+            for address in classes::addresses(&lab.scenario, node) {
+                netlink.add_address(hosts::LOOPBACK, IpAddr::V6(address).into())?;
+            }
             if lab.with_ipv4 {
                 netlink.add_address(hosts::LOOPBACK, IpAddr::V4(hosts::ipv4(node)).into())?;
             }

@@ -39,6 +39,6 @@ impl Bulk {
         self.0.first()?;
         let (address, port) = find_segment(packet)?;
         let flow = *self.0.get(usize::from(port.checked_sub(PORTS.start)?))?;
-        (address == hosts::ipv6(scenario.flows[flow].to)).then_some(flow)
+        (address == hosts::ends(scenario, &scenario.flows[flow])[1]).then_some(flow)
     }
 }

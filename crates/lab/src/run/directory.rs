@@ -45,6 +45,7 @@ impl Directory {
                 public_key = (keys.public(at))
                 transit = (about.transit)
                 discover = (about.discover)
+                tags = (about.tags.clone())
             };
             node.extend(scenario.discover.map(|_| ("endpoint".into(), hosts::door(at).to_string().into())));
             if !about.site.is_empty() {
@@ -64,6 +65,7 @@ impl Directory {
             let ends = [("a_endpoint", 2 * index), ("b_endpoint", 2 * index + 1)];
             tunnel.extend(ends.into_iter().filter(|_| encrypted).map(endpoint));
             tunnel.extend((about.nth > 0).then(|| ("name".into(), (about.nth + 1).to_string().into())));
+            tunnel.extend(about.is_metered.then(|| ("metered".into(), true.into())));
             tunnel
         };
         let tunnels =

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
 use neap_host::{Netlink, ingress_block};
 use neap_sandbox::{Namespace, sysctl};
-use neap_scenario::{DirIx, Hop, NodeIx, Scenario};
+use neap_scenario::{DirIx, Flow, Hop, NodeIx, RuleIx, Scenario};
 use neap_sys::tun;
 use netlink_packet_route::AddressFamily;
 use netlink_packet_route::link::LinkAttribute::{GsoMaxSegs, Mtu, TxQueueLen};
@@ -50,6 +50,22 @@ pub const RANGES: [&str; 2] = ["fd00:7e::/112", "10.126.0.0/16"];
 
 pub fn ipv6(node: NodeIx) -> Ipv6Addr {
     Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, id(node))
+}
+
+/// The range of a rule's tenant. Only a tenant can be kept `within` some nodes, so each such rule has one.
+pub fn tenant_range(rule: RuleIx) -> String {
+    format!("fd00:7e::{rule:x}:0/112")
+}
+
+/// The address that a node has for the flows of a rule.
+pub fn ipv6_under(scenario: &Scenario, rule: RuleIx, node: NodeIx) -> Ipv6Addr {
+    let tenant = if scenario.rules[rule].within.is_empty() { 0 } else { rule as u16 };
+    Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, tenant, id(node))
+}
+
+/// The addresses of a flow's source and destination.
+pub fn ends(scenario: &Scenario, flow: &Flow) -> [Ipv6Addr; 2] {
+    [flow.from, flow.to].map(|node| ipv6_under(scenario, flow.rule, node))
 }
 
 pub fn ipv4(node: NodeIx) -> Ipv4Addr {

@@ -74,16 +74,19 @@ impl Daemon for Neap {
         let about = &lab.scenario.nodes[node];
         let peer = |&(neighbour, dir): &(NodeIx, _)| {
             let interface = hosts::interface(&lab.scenario, dir).into();
-            if lab.wiretap.is_none() {
-                return toml::Table::from_iter([("interface".into(), interface)]);
-            }
-            toml::Table::from_iter([
-                ("name".into(), interface),
-                ("endpoint".into(), hosts::endpoint(&lab.scenario, dir ^ 1).to_string().into()),
-                ("public_key".into(), lab.keys.public(neighbour).into()),
-            ])
+            let mut peer = match lab.wiretap {
+                None => toml::Table::from_iter([("interface".into(), interface)]),
+                Some(_) => toml::Table::from_iter([
+                    ("name".into(), interface),
+                    ("endpoint".into(), hosts::endpoint(&lab.scenario, dir ^ 1).to_string().into()),
+                    ("public_key".into(), lab.keys.public(neighbour).into()),
+                ]),
+            };
+            peer.extend(lab.scenario.tunnels[dir / 2].is_metered.then(|| ("metered".into(), true.into())));
+            peer
         };
-        let mut addresses = vec![format!("{}/128", hosts::ipv6(node))];
+        let mut addresses =
+            Vec::from_iter(classes::addresses(&lab.scenario, node).iter().map(|it| format!("{it}/128")));
         addresses.extend(lab.with_ipv4.then(|| format!("{}/32", hosts::ipv4(node))));
         let mut config = toml::Table::from_iter([
             ("name".into(), about.name.as_str().into()),
@@ -113,9 +116,16 @@ impl Daemon for Neap {
         config.extend(about.drained.then(|| ("drained".into(), true.into())));
         let classes = classes::of(lab, node);
         config.extend((!classes.is_empty()).then(|| ("class".into(), classes.into())));
+        let tenants = classes::tenants(&lab.scenario);
+        config.extend((!tenants.is_empty()).then(|| ("tenant".into(), tenants.into())));
+        config.extend((!about.tags.is_empty()).then(|| ("tags".into(), about.tags.clone().into())));
         if is_recent(self.program(node, files.life))? {
             config.insert("kernel_relay".into(), self.0.kernel_relay.into());
-            config.insert("ranges".into(), hosts::RANGES[..1 + usize::from(lab.with_ipv4)].to_vec().into());
+            let ranges = hosts::RANGES[..1 + usize::from(lab.with_ipv4)].iter().map(ToString::to_string);
+            config.insert(
+                "ranges".into(),
+                Vec::from_iter(ranges.chain(classes::tenant_ranges(&lab.scenario))).into(),
+            );
             if let Some(Directory { policy, signer }) = &lab.directory {
                 config.insert("policy_keys".into(), vec![signer.as_str()].into());
                 fs::write(Path::new(&files.state).join(POLICY_FILE), policy)?;

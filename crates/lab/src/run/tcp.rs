@@ -27,7 +27,7 @@ pub fn start(lab: &'static Lab, zero: Nanos) -> Result<()> {
             spawn("bulk-in", move || receive(lab, index as u32, &listener));
         }
         if lab.division.is_here(flow.from) {
-            start_sender(lab, flow, SocketAddrV6::new(hosts::ipv6(flow.to), port, 0, 0), zero);
+            start_sender(lab, flow, SocketAddrV6::new(hosts::ends(&lab.scenario, flow)[1], port, 0, 0), zero);
         }
     }
     Ok(())
@@ -49,6 +49,7 @@ fn start_sender(lab: &'static Lab, flow: &'static Flow, server: SocketAddrV6, ze
 fn send(lab: &Lab, flow: &Flow, server: SocketAddrV6, stop: Nanos) -> Result<()> {
     let mut socket =
         lab.hosts[flow.from].namespace.within(|| Ok(Socket::new(Domain::IPV6, Type::STREAM, None)?))?;
+    socket.bind(&SocketAddrV6::new(hosts::ends(&lab.scenario, flow)[0], 0, 0, 0).into())?;
     socket.connect_timeout(&server.into(), Duration::from_secs(3))?;
     socket.set_write_timeout(Some(POLL))?;
     // What is still unsent when the flow stops is thrown away.

@@ -35,6 +35,8 @@ const BURST: usize = 64;
 const VISIT: Nanos = 10 * MILLISECOND;
 /// A large prime, so that its multiples fall anywhere in a gap.
 const STAGGER: Nanos = 2_654_435_761;
+/// It lies below every [`usual_port`].
+const PORT_OF_NO_CLASS: u16 = 9_999;
 
 /// Keeps `share` of the flows, evenly spread over the scenario's list.
 pub fn thin(scenario: &mut Scenario, share: f64) {
@@ -55,12 +57,16 @@ pub fn port(lab: &Lab, flow: FlowIx) -> u16 {
     lab.follower.as_ref().map_or(usual_port(flow), |it| it.ports[flow])
 }
 
-/// Sends a probe `to` a node, with the source and ports of `flow`.
+/// Sends a probe `to` a node, with the source and ports of `flow`. One that tries out a route before time 0 must not be
+/// bound, as its rule may allow no path.
 pub fn send(lab: &Lab, flow: FlowIx, to: NodeIx, marker: Marker, scratch: &mut Vec<u8>) {
-    let Flow { from, .. } = lab.scenario.flows[flow];
-    build_probe(scratch, hosts::ipv6(from), hosts::ipv6(to), port(lab, flow), marker);
+    let Flow { from, rule, .. } = lab.scenario.flows[flow];
+    let is_freed = marker.flow == TRIAL_FLOW && lab.scenario.rules[rule].is_bound();
+    let (rule, port) = if is_freed { (0, PORT_OF_NO_CLASS) } else { (rule, port(lab, flow)) };
+    let [source, dest] = [from, to].map(|node| hosts::ipv6_under(&lab.scenario, rule, node));
+    build_probe(scratch, source, dest, port, marker);
     // Without a route this fails, and the probe is lost like any other that never arrives.
-    let _ = lab.hosts[from].sender.send_to(scratch, &SocketAddrV6::new(hosts::ipv6(to), 0, 0, 0).into());
+    let _ = lab.hosts[from].sender.send_to(scratch, &SocketAddrV6::new(dest, 0, 0, 0).into());
 }
 
 /// Reads the probes that have reached a set of nodes.

@@ -3,10 +3,12 @@
 mod faults;
 mod herd;
 mod provider;
+mod rules;
 mod sessions;
 
 pub use herd::Herd;
 pub use provider::Provider;
+pub use rules::with_rules;
 pub use sessions::Sessions;
 
 use crate::Error;

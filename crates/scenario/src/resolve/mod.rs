@@ -2,12 +2,14 @@
 
 mod fields;
 mod hosts;
+mod rules;
 mod tunnels;
 
 use std::collections::HashMap;
 use std::ops::{Range, RangeInclusive};
 
 use self::fields::{Checked, FLOW_MBIT, TIME_S, check_name, entry, lifetime, packet_size, within};
+use self::rules::Rules;
 use self::tunnels::Tunnels;
 use crate::file::{self, EventEntry, FlowEntry, HostEntry, NodeEntry, ScenarioFile, TunnelEntry, Verb};
 use crate::*;
@@ -36,6 +38,10 @@ impl ScenarioFile {
             entry("tunnels", index, resolver.add_tunnel(tunnel, false))?;
             entry("tunnels", index, resolver.underlay.check_uplinks(index, 0))?;
         }
+        for (node, spec) in resolver.nodes.iter_mut().zip(&self.nodes) {
+            let has_metered = node.links.iter().any(|&(_, dir)| resolver.tunnels[dir / 2].is_metered);
+            node.discover = spec.discover.unwrap_or(!has_metered);
+        }
         for (index, tunnel) in self.possible.iter().enumerate() {
             entry("possible", index, resolver.add_possible(tunnel))?;
         }
@@ -57,7 +63,7 @@ impl ScenarioFile {
             }
         }
 
-        let Resolver { hosts, mut nodes, tunnels, underlay, .. } = resolver;
+        let Resolver { hosts, mut nodes, tunnels, underlay, rules, .. } = resolver;
         let uplinks = underlay.into_uplinks();
         nodes.iter_mut().for_each(|node| node.links.sort_unstable());
         let (name, seed) = (self.name.clone(), self.seed);
@@ -72,6 +78,7 @@ impl ScenarioFile {
             discover,
             uplinks,
             flows,
+            rules: rules.into_list(),
             events,
         }
         .with_duration(duration))
@@ -131,6 +138,7 @@ struct Resolver<'a> {
     parallel: HashMap<(NodeIx, NodeIx), u8>,
     underlay: Tunnels,
     states: Vec<NodeState>,
+    rules: Rules,
 }
 
 impl<'a> Resolver<'a> {
@@ -154,6 +162,7 @@ impl<'a> Resolver<'a> {
             return Err(Error::new("name", format!("{name:?} also names nodes[{first}]; rename one")));
         }
         let clock_drift_ppm = within("clock_drift_ppm", node.clock_drift_ppm.unwrap_or(0.0), -1e4..=1e4)?;
+        node.tags.iter().try_for_each(|tag| check_name("tags", tag))?;
         let (transit, drained) = (node.transit.unwrap_or(true), node.drained.unwrap_or(false));
         self.nodes.push(Node {
             name: name.clone(),
@@ -161,7 +170,8 @@ impl<'a> Resolver<'a> {
             clock_drift_ppm,
             transit,
             drained,
-            discover: node.discover.unwrap_or(true),
+            discover: true,
+            tags: node.tags.clone(),
             links: vec![],
             host: node.host.as_deref().map(|name| self.host(name)).transpose()?,
         });
@@ -195,7 +205,17 @@ impl<'a> Resolver<'a> {
         if self.parallel.contains_key(&(a.min(b), a.max(b))) {
             return Ok(());
         }
+        if tunnel.metered.is_some() {
+            let problem = "cannot be said of a found tunnel, which is metered if all other tunnels of one end are; remove it";
+            return Err(Error::new("metered", problem));
+        }
+        let pays_for_all = |node: NodeIx| {
+            let listed = self.nodes[node].links.iter().map(|link| &self.tunnels[link.1 / 2]);
+            listed.filter(|it| !it.is_possible).map(|it| it.is_metered).min() == Some(true)
+        };
+        let is_metered = pays_for_all(a) || pays_for_all(b);
         self.add_tunnel(tunnel, true)?;
+        self.tunnels.last_mut().into_iter().for_each(|tunnel| tunnel.is_metered = is_metered);
         self.underlay.check_uplinks(self.tunnels.len() - 1, 0)
     }
 
@@ -221,13 +241,14 @@ impl<'a> Resolver<'a> {
             b,
             name: tunnel.name.clone(),
             nth,
+            is_metered: tunnel.metered.unwrap_or(false),
             is_possible,
             params: self.underlay.add(tunnel)?,
         });
         Ok(())
     }
 
-    fn flow(&self, flow: &FlowEntry) -> Checked<Flow> {
+    fn flow(&mut self, flow: &FlowEntry) -> Checked<Flow> {
         let (from, to) = self.pair(["from", "to"], [Some(&flow.from), Some(&flow.to)])?;
         let rate_bps = within("rate_mbit", flow.rate_mbit, FLOW_MBIT)? * 1e6;
         let Range { start, end: stop } = lifetime(flow.start_s, flow.stop_s)?;
@@ -257,6 +278,7 @@ impl<'a> Resolver<'a> {
             protect,
             port,
             pulse,
+            rule: self.rules.of(flow, &self.nodes)?,
         })
     }
 

@@ -1,7 +1,8 @@
 //! One fluid, and the path that it takes.
 
 use neap_core::{
-    FlowId, FlowKind, LinkId, NodeId, PathId, PathLabel, Priority, Service, Services, StreamId, Table,
+    FlowId, FlowKind, LinkId, NodeId, PathId, PathLabel, Priority, Rule, RuleId, Service, Services, Steering,
+    StreamId, Table, Verdict,
 };
 use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, PacketKind};
 
@@ -22,11 +23,14 @@ pub struct Flow {
     pub(super) metered: (PathId, u64),
     pub(super) tcp: bool,
     pub(super) priority: Priority,
+    pub(super) rule: RuleId,
     /// The size of its packets on a tunnel, and how many bits it puts there for each of its own.
     pub bytes: usize,
     pub(super) inflation: f64,
     pub(super) port: Option<u16>,
     pub running: bool,
+    /// Its rule has no path, so its ingress sends and counts nothing of it.
+    pub(super) is_held: bool,
     /// Whether the path reaches the destination.
     pub lit: bool,
     /// Its delay when it stopped, unless it was dark. A flow that has stopped has no path.
@@ -59,9 +63,29 @@ impl Flow {
         }
     }
 
+    pub fn steering<'t>(&self, table: &'t Table) -> Steering<'t> {
+        table.steering(self.ends().1, self.rule)
+    }
+
+    /// What the node with this table does with one of the flow's packets, which has come by way of the `trail`.
+    pub fn forward(
+        &self,
+        table: &Table,
+        waypoint: Option<LinkId>,
+        trail: impl Iterator<Item = NodeId> + Clone,
+    ) -> Verdict {
+        // A daemon reads this from the packet's header. Here all nodes have the same rules.
+        let is_bound = table.rule(self.rule).is_some_and(Rule::is_bound);
+        let is_held = trail.clone().next().is_none() && !self.steering(table).sends();
+        match table.forward(self.ends().1, waypoint, trail) {
+            Verdict::Send { on_detour, .. } if is_held || is_bound && !on_detour => Verdict::NoRoute,
+            verdict => verdict,
+        }
+    }
+
     /// The path that an ingress with this table gives the flow's next packet.
     pub(super) fn waypoints<'t>(&self, table: &'t Table) -> (PathId, &'t [LinkId]) {
-        let detours = table.detours(self.ends().1);
+        let detours = self.steering(table).detours();
         detours.map_or((PathId::VECTOR, &[]), |detours| {
             detours.path_of(self.id, self.path_id.unwrap_or(detours.newborn(self.priority)))
         })

@@ -17,7 +17,7 @@ const DELAY: Nanos = COPY_DELAY.0 * 1000;
 
 impl Flow {
     fn protection<'t>(&self, table: &'t Table) -> Option<&'t Protection> {
-        table.detours(self.ends().1)?.copies()
+        self.steering(table).detours()?.copies()
     }
 }
 

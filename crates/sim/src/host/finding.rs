@@ -71,6 +71,7 @@ impl Node {
         let (id, local) = (link_to(scenario, self.at, far)?, self.clock.read(now));
         let (router, link) = (self.router.as_mut()?, &mut self.links[id.index()]);
         router.add_link_as(local, id, self.disk.get(id.index()).copied().flatten());
+        router.set_link_metered(local, id, scenario.tunnels[link.dir as DirIx / 2].is_metered);
         link.add(now);
         self.finding.finder.as_mut()?.attach(local, router, far, id);
         Some(link.dir as DirIx)

@@ -10,12 +10,13 @@ mod seat;
 mod sockets;
 mod threads;
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 
 use neap_core::{
-    Arrival, Condition, DownReason, Event, Law, LinkId, MAX_NAME, NodeId, Record, Router, Table, can_wait,
-    is_control,
+    Arrival, Condition, DownReason, Event, Law, LinkId, MAX_NAME, NodeId, Record, Router, Rule, RuleId,
+    Table, can_wait, is_control,
 };
 use neap_judge::Heard;
 use neap_judge::terms::ABSENCE;
@@ -48,6 +49,7 @@ pub struct Environment<'a> {
     pub scenario: &'a Scenario,
     /// Each node's record.
     pub records: &'a [Arc<Record>],
+    pub rules: &'a BTreeMap<RuleId, Rule>,
     pub law: Law,
     /// Whether flows are to meet the bare tunnels: nothing is paced, and control packets take up no room.
     pub bare: bool,
@@ -241,6 +243,7 @@ impl Group {
         }
         self.totals.work.start_process(index.into(), !env.scenario.nodes[node.at].transit);
         router.set_drained(local, env.scenario.nodes[node.at].drained);
+        router.set_rules(local, env.rules.clone());
         if let Some(prepare) = env.prepare {
             prepare(&mut router);
         }
@@ -248,6 +251,9 @@ impl Group {
             link.is_added = false;
             if !env.scenario.is_possible(link.dir as DirIx) {
                 router.add_link_as(local, LinkId(number as u16), node.disk.get(number).copied().flatten());
+                // One end's word is enough.
+                let is_metered = env.scenario.tunnels[link.dir as DirIx / 2].is_metered && link.dir % 2 == 0;
+                router.set_link_metered(local, LinkId(number as u16), is_metered);
                 link.add(now);
             }
         }

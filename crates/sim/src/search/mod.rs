@@ -17,6 +17,7 @@ use std::panic::catch_unwind;
 
 use neap_judge::{Report, Verdict};
 use neap_scenario::file::ScenarioFile;
+use neap_scenario::generate::with_rules;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -42,11 +43,14 @@ pub enum Family {
     Protected,
     /// Up to thousands of routes between leaves, over narrow trunks in a row.
     Crowds,
+    /// The scenarios of [`Self::Faults`], [`Self::Leaves`], [`Self::Peak`] and [`Self::Protected`] in turn, with metered
+    /// tunnels and flows that have rules.
+    Rules,
 }
 
 impl Family {
-    pub const ALL: [Self; 6] =
-        [Self::Peak, Self::Faults, Self::Hosts, Self::Leaves, Self::Protected, Self::Crowds];
+    pub const ALL: [Self; 7] =
+        [Self::Peak, Self::Faults, Self::Hosts, Self::Leaves, Self::Protected, Self::Crowds, Self::Rules];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -56,6 +60,7 @@ impl Family {
             Self::Leaves => "leaves",
             Self::Protected => "protected",
             Self::Crowds => "crowds",
+            Self::Rules => "rules",
         }
     }
 
@@ -68,6 +73,13 @@ impl Family {
                     if seed.is_multiple_of(2) { Self::Faults } else { Self::Leaves }.scenario(seed);
                 file.flows.iter_mut().step_by(10).for_each(|flow| flow.protect = Some(true));
                 ScenarioFile { name: format!("search-protected-{seed}"), ..file }
+            }
+            Self::Rules => {
+                let family = [Self::Faults, Self::Leaves, Self::Peak, Self::Protected][(seed % 4) as usize];
+                let mut file = family.scenario(seed + seed / 4);
+                with_rules(&mut file, [0.1, 0.3][(seed / 4 % 2) as usize])
+                    .expect("a drawn scenario is valid");
+                ScenarioFile { name: format!("search-rules-{seed}"), ..file }
             }
             Self::Hosts => {
                 // The same seed of the other family has nothing in common with it.

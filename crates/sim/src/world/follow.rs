@@ -36,6 +36,20 @@ impl World<'_, '_> {
         }
     }
 
+    /// Has the ingresses that hold packets ask their routers for paths. A fluid cannot be held, so it is lost meanwhile.
+    pub fn ask_for_paths(&mut self) {
+        let now = self.front;
+        for (at, wanted) in self.fluid.wanted_paths() {
+            let node = &mut self.fleet[at];
+            if let Some(router) = &mut node.router {
+                wanted
+                    .into_iter()
+                    .for_each(|(dest, rule)| router.want_path(node.clock.read(now), dest, rule));
+                self.with_node(at, |group, index, env| group.run_node(now, index, env));
+            }
+        }
+    }
+
     /// Catches up with the nodes, which have run as far as `front`.
     pub fn follow_nodes(&mut self) {
         let mut notes = std::mem::take(&mut self.notes);

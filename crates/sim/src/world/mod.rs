@@ -162,6 +162,9 @@ impl<'a, 'o> World<'a, 'o> {
 
     fn run_until(&mut self, limit: Nanos) {
         while self.front < limit {
+            if std::mem::take(&mut self.fluid.has_newly_held) {
+                self.ask_for_paths();
+            }
             let due = self.fleet.first_due().min(self.sessions.next_due());
             let front = due.saturating_add(self.fleet.window).min(limit);
             self.pool.run_until(&mut self.fleet.groups, front);
@@ -261,6 +264,9 @@ impl<'a, 'o> World<'a, 'o> {
             self.settle_flows();
             if tick.is_multiple_of(SAMPLE_GAP) {
                 self.sample_all(observer);
+            }
+            if tick.is_multiple_of(SECOND) {
+                self.ask_for_paths();
             }
             self.wander();
             hosted.iter().for_each(|&node| self.follow_host(node));

@@ -122,22 +122,21 @@ impl World<'_, '_> {
             tracer.waypoints.extend(self.fluid.waypoints(tracer.flow, table).1.iter().rev());
             tracer.had_waypoints = !tracer.waypoints.is_empty();
         }
-        let (dest, waypoint) =
-            (self.scenario.flows[self.fluid.original(tracer.flow)].to, tracer.waypoints.pop());
-        let ((_, dir), tag) =
-            match table.forward(node_id(dest), waypoint, trail.iter().map(|hop| node_id(hop.node()))) {
-                Verdict::Deliver => return self.end_tracer(slot, Fate::Delivered),
-                Verdict::Send { link, tag, on_detour } if trail.len() < MAX_HOPS => {
-                    if !on_detour {
-                        tracer.waypoints.clear();
-                    }
-                    (self.scenario.nodes[at].links[link.index()], tag)
+        let (flow, waypoint) = (&self.fluid.flows[tracer.flow], tracer.waypoints.pop());
+        let ((_, dir), tag) = match flow.forward(table, waypoint, trail.iter().map(|hop| node_id(hop.node())))
+        {
+            Verdict::Deliver => return self.end_tracer(slot, Fate::Delivered),
+            Verdict::Send { link, tag, on_detour } if trail.len() < MAX_HOPS => {
+                if !on_detour {
+                    tracer.waypoints.clear();
                 }
-                verdict => {
-                    self.judge.guard_drops(u64::from(verdict == Verdict::Revisit));
-                    return self.end_tracer(slot, Fate::Lost);
-                }
-            };
+                (self.scenario.nodes[at].links[link.index()], tag)
+            }
+            verdict => {
+                self.judge.guard_drops(u64::from(verdict == Verdict::Revisit));
+                return self.end_tracer(slot, Fate::Lost);
+            }
+        };
         if !trail.is_empty() {
             self.judge.relayed(dir, time);
         }

@@ -24,6 +24,7 @@ mod relapses;
 mod relief;
 mod repeated;
 mod room;
+mod rules;
 mod sabotage;
 mod search;
 mod series;

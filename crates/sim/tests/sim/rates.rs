@@ -16,7 +16,7 @@ const OVERSIGHT: f64 = 0.1;
 /// After so many batches, the runs count as showing whichever rate they are nearer to.
 const MOST_BATCHES: u64 = 20;
 /// No run may ever fail in one of these ways.
-const NEVER: [&str; 4] = ["loop_freedom", "safe_restart", "invalid", "panic"];
+const NEVER: [&str; 5] = ["loop_freedom", "safe_restart", "trespass", "invalid", "panic"];
 /// Nor in one of these, unless it has a known rate.
 const REPAIR: [&str; 2] = ["repair", "severe.dark"];
 
@@ -29,7 +29,8 @@ pub fn failures(report: &Report) -> Vec<String> {
     let flaps = (report.flaps > Some(0) || report.wire_flaps > 0).then_some("flaps");
     let invalid = report.invalid.first().map(|_| "invalid");
     let severe = report.severe.unwrap().counts().filter(|&(_, count)| count > 0);
-    let plain = verdicts.chain(flaps).chain(invalid).map(String::from);
+    let trespass = report.rules.filter(|it| it.trespasses > 0).map(|_| "trespass");
+    let plain = verdicts.chain(flaps).chain(invalid).chain(trespass).map(String::from);
     plain.chain(severe.map(|(kind, _)| format!("severe.{kind}"))).collect()
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::net::Ipv6Addr;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result};
@@ -74,10 +75,10 @@ pub struct Follower {
     nodes: Vec<Mutex<Node>>,
 }
 
-fn hash_of_probes(from: NodeIx, to: NodeIx, port: u16) -> u16 {
+fn hash_of_probes([from, to]: [Ipv6Addr; 2], port: u16) -> u16 {
     let (mut packet, bytes) = (Vec::new(), SMALLEST_PROBE as u16);
     let marker = Marker { flow: 0, sent: 0, path: 0, detour: false, copy: false, bytes, regular: false };
-    build_probe(&mut packet, hosts::ipv6(from), hosts::ipv6(to), port, marker);
+    build_probe(&mut packet, from, to, port, marker);
     Dissection::of(&IpPacket::parse(&mut packet).expect("it was just made")).label_hash()
 }
 
@@ -88,7 +89,7 @@ impl Follower {
         let (mut flows, mut ports) = (HashMap::new(), Vec::new());
         for (index, flow) in scenario.flows.iter().enumerate() {
             let [from, to] = [flow.from, flow.to].map(|node| NodeId(hosts::id(node)));
-            let is_free = |&port: &u16| match hash_of_probes(flow.from, flow.to, port) {
+            let is_free = |&port: &u16| match hash_of_probes(hosts::ends(scenario, flow), port) {
                 0 => false,
                 hash => match flows.entry((from, to, Some(hash))) {
                     Entry::Occupied(_) => false,
