@@ -19,12 +19,14 @@
 mod baselines;
 mod bursts;
 mod context;
+mod crowd;
 mod faults;
 mod holes;
 mod monitor;
 mod negotiation;
 mod pairs;
 mod plan;
+mod pool;
 mod probes;
 mod protection;
 mod refusals;
@@ -43,9 +45,10 @@ use std::sync::Arc;
 
 use self::baselines::Baselines;
 use self::context::{Context, LOOK_FOR_LIST, MEND_IS_NEWS, NOTICE_TAKES, REVIEW_EVERY, SLOWEST_REFRESH};
+use self::crowd::Crowd;
 use self::monitor::Monitor;
 pub(crate) use self::monitor::answer_poll;
-use self::negotiation::Negotiation;
+use self::negotiation::{ANSWERED_WITHIN, Negotiation};
 use self::plan::worth_taking;
 use self::protection::Protector;
 pub(crate) use self::protection::answer_copy_poll;
@@ -101,6 +104,7 @@ pub(crate) struct Ingress {
     /// The change of a next hop that each destination is a passenger of.
     switches: BTreeMap<NodeId, Arc<Switch>>,
     baselines: Baselines,
+    crowds: BTreeMap<Tunnel, Crowd>,
     next_comparison: Time,
     traces: BTreeMap<(NodeId, PathId), Trace>,
     monitor: Monitor,
@@ -320,10 +324,17 @@ impl Ingress {
         self.decide_switch(node, dest);
     }
 
-    /// Tends the route that is most overdue. Returns false if none is due.
+    /// Tends the route that is most overdue, or else sends the claims that the routes have made. Returns false if there
+    /// was nothing to do.
     pub fn tend_next(&mut self, node: &mut View<'_>) -> bool {
-        let next = self.timers.first().filter(|(due, _)| *due <= node.now).copied();
-        next.map(|(_, dest)| self.with(node, dest, |_, _, _| {})).is_some()
+        match self.timers.first().filter(|(due, _)| *due <= node.now) {
+            Some(&(_, dest)) => self.with(node, dest, |_, _, _| {}),
+            None => {
+                self.cx.probes.pools.close().into_iter().for_each(|probe| node.mailbox.add_probe(probe));
+                return !node.mailbox.0.is_empty();
+            }
+        }
+        true
     }
 
     /// Looks for flows that the vector keeps on a path half as long again as the map's shortest, as happens
@@ -331,6 +342,7 @@ impl Ingress {
     pub fn tick(&mut self, node: &mut View<'_>) {
         let now = node.now;
         self.cx.probes.expire(now);
+        self.crowds.retain(|_, crowd| now - crowd.offered < ANSWERED_WITHIN);
         self.traces.retain(|_, trace| now - trace.at < TRACE_KEEPS * 2);
         self.check_ruled_paths(node);
         if node.vector.law.detours {
@@ -395,6 +407,9 @@ impl Ingress {
     }
 
     pub fn hear_probe(&mut self, node: &mut View<'_>, probe: &Probe) {
+        if let Some(members) = self.cx.probes.pools.split(probe) {
+            return members.into_iter().for_each(|member| node.mailbox.add_probe(member));
+        }
         let Some(sent) = self.cx.probes.answered(probe) else { return };
         if let (Purpose::Trace, Some(path)) = (probe.purpose, sent.path) {
             let hops = probe.hops.iter().copied().filter(|hop| hop.cost.is_finite()).collect();
@@ -530,6 +545,9 @@ impl Ingress {
 
     pub fn hear_release(&mut self, node: &mut View<'_>, owner: NodeId, release: Release) {
         let Release { link, dest, rate, .. } = release;
+        if dest == node.me() {
+            return self.release_crowd(node, Tunnel { owner, link }, release);
+        }
         let negotiation = self.entries.get_mut(&dest).and_then(|entry| entry.negotiation.as_mut());
         if negotiation.is_some_and(|it| it.hear_release(node.now, Tunnel { owner, link }, release)) {
             self.with(node, dest, |_, _, _| {});

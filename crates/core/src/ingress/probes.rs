@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 
+use super::pool::Pools;
 use super::view::View;
 use crate::link::LAST_RESORT;
 use crate::map::{Step, Tunnel};
-use crate::wire::{Hop, Probe, Purpose};
+use crate::wire::{Claim, Hop, Probe, Purpose};
 use crate::{Flow, LinkId, NodeId, PathId, Span, Time};
 
 /// How long a report on a tunnel is believed. After that the tunnel is taken to have room again, until a
@@ -88,6 +89,7 @@ pub(super) struct Probes {
     pub reports: Reports,
     out: BTreeMap<u16, Sent>,
     ticket: u16,
+    pub pools: Pools,
 }
 
 impl Probes {
@@ -104,15 +106,35 @@ impl Probes {
         self.ticket
     }
 
+    /// The same for a claim that may be [pooled](super::pool) with others of this instant.
+    pub fn claim(&mut self, node: &mut View<'_>, dest: NodeId, links: Vec<LinkId>, claim: Claim) -> u16 {
+        self.ticket = self.ticket.wrapping_add(1);
+        let probe = self.begin(self.ticket, node, (dest, None), links, Purpose::Reserve(claim));
+        self.pools.gather(probe).into_iter().for_each(|probe| node.mailbox.add_probe(probe));
+        self.ticket
+    }
+
     /// Sends a probe under a given ticket. A claim with the ticket of an earlier claim replaces that claim.
     pub fn send_as(
+        &mut self,
+        ticket: u16,
+        node: &mut View<'_>,
+        to: (NodeId, Option<PathId>),
+        links: Vec<LinkId>,
+        purpose: Purpose,
+    ) {
+        let probe = self.begin(ticket, node, to, links, purpose);
+        node.mailbox.add_probe(probe);
+    }
+
+    fn begin(
         &mut self,
         ticket: u16,
         node: &mut View<'_>,
         (dest, path): (NodeId, Option<PathId>),
         mut links: Vec<LinkId>,
         purpose: Purpose,
-    ) {
+    ) -> Probe {
         self.out.insert(ticket, Sent { dest, at: node.now, path });
         node.vector.counters.claims_sent += u64::from(matches!(purpose, Purpose::Reserve(_)));
         links.reverse();
@@ -124,7 +146,7 @@ impl Probes {
             Purpose::Trace => true,
             _ => node.meter.has_high_class(),
         };
-        let probe = Probe {
+        Probe {
             ingress,
             dest,
             ticket,
@@ -135,8 +157,8 @@ impl Probes {
             ahead: links,
             back,
             hops,
-        };
-        node.mailbox.add_probe(probe);
+            branches: Vec::new(),
+        }
     }
 
     /// Stores the reports in a probe that has come home. Returns `None` if no such probe is awaited.
@@ -155,6 +177,7 @@ impl Probes {
 
     pub fn expire(&mut self, now: Time) {
         self.out.retain(|_, sent| now - sent.at < AWAITED_FOR);
+        self.pools.retain(|ticket| self.out.contains_key(&ticket));
         self.reports.expire(now);
     }
 }

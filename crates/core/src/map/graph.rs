@@ -343,6 +343,25 @@ impl Graph {
         Some(path)
     }
 
+    /// The same among the paths that cross `tunnel`, and only steps that are open. There may be none, though a longer one exists.
+    pub fn shortest_by(
+        &self,
+        dest: NodeId,
+        tunnel: Tunnel,
+        under: Metric,
+        is_open: impl Fn(&Step) -> bool,
+    ) -> Option<Vec<Step>> {
+        let cost = |step: &Step| is_open(step).then_some(step.cost);
+        let crosses = |path: &Vec<Step>| path.iter().any(|step| step.tunnel == tunnel);
+        self.shortest(dest, under, cost).filter(crosses).or_else(|| {
+            let free =
+                |step: &Step| cost(step).map(|it| if step.tunnel == tunnel { Metric::ZERO } else { it });
+            let path = self.a_star(dest, under, |_| Metric::ZERO, |_| Metric::ZERO, free).filter(crosses)?;
+            let priced = path.iter().map(|step| Some(Step { cost: self.cost(step)?, ..*step }));
+            priced.collect::<Option<Vec<_>>>().filter(|path| length(path) < under)
+        })
+    }
+
     /// The path with the least sum of `weight`, however many last resorts it has. Its steps have their weights for costs.
     pub fn lightest(&self, dest: NodeId, weight: impl Fn(&Step) -> Option<Metric>) -> Option<Vec<Step>> {
         self.a_star(dest, Metric::INFINITE, |_| Metric::ZERO, |_| Metric::ZERO, weight)

@@ -13,7 +13,7 @@ use crate::{NodeId, Rate, Span, Time};
 pub(crate) const GRANT_LASTS: Span = Span::millis(2500);
 /// How long released load is expected to leave. It is shorter than a grant, because a release that is not
 /// carried out prolongs an overload.
-const RELEASE_LASTS: Span = Span::millis(1500);
+pub(crate) const RELEASE_LASTS: Span = Span::millis(1500);
 /// How long a move that has been made takes to show in the measured load.
 const SHOWS_WITHIN: Span = Span::millis(300);
 /// Bounds the memory that other nodes can fill with claims and offers.

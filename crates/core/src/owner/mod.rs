@@ -15,8 +15,9 @@
 //! | `owner/account.rs` | the owner finds that the load is over the mark in `room.rs` |
 //! | `owner/shedding.rs` | it solicits offers from its heaviest senders |
 //! | `ingress/negotiation/offers.rs`, with `ingress/plan.rs` | each ingress finds detours, and offers its flows at their harm |
+//! | `ingress/crowd.rs` | where there are many, an ingress makes one offer for all its lighter routes |
 //! | `owner/auction.rs` | the owner releases the excess, lowest priority and least harm first. `growth.rs` finds whether routes on hold may go |
-//! | `ingress/negotiation/claims.rs`, `owner/relay.rs` | the ingress claims room, and the owners along each detour grant it |
+//! | `ingress/negotiation/claims.rs`, `ingress/pool.rs`, `owner/relay.rs` | the ingress claims room, and the owners along each detour grant it |
 //! | `ingress/route/` | the ingress moves the flows, and starts its hold |
 //!
 //! `priorities.rs` tells ingresses how much of a tunnel's load their new flows of a higher priority may disregard.
@@ -36,7 +37,7 @@ mod view;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::account::Account;
-pub(crate) use self::ledger::GRANT_LASTS;
+pub(crate) use self::ledger::{GRANT_LASTS, RELEASE_LASTS};
 pub(crate) use self::queues::RepairLoad;
 use self::queues::{Queue, queues, read_repair_loads, repair_rate};
 pub(crate) use self::relay::{granted, has_jumped};

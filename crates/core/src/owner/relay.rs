@@ -12,7 +12,9 @@ use super::view::View;
 use super::{Newcomer, Owner, Watchers};
 use crate::link::{NEARLY_FAILED, Shift};
 use crate::vector::Lane;
-use crate::wire::{Age, Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose, ShiftKind};
+use crate::wire::{
+    Age, Body, Branch, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose, ROUNDING, ShiftKind,
+};
 use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
 
 /// The longest that a claim waits for its link's capacity to be measured. The ingress moves its flows 1.8 s
@@ -62,9 +64,7 @@ impl Owner {
             Purpose::Query(rate) | Purpose::Reserve(Claim { rate, .. }) => rate,
             _ => 0.0,
         };
-        if let (Some(Some(link)), Some(size)) = (node.links.get_mut(link.index()), probe.packet_size) {
-            link.capacity.expect(node.now, wanted, size.get().into());
-        }
+        expect(node, link, &probe, wanted);
         let mut hop = self.describe_to(node, link, &probe);
         if by_vector {
             hop.window = hop.window.max(node.vector.spill_window(node.now, probe.dest));
@@ -90,7 +90,7 @@ impl Owner {
             }
             Purpose::Reserve(claim) => {
                 self.watch(node, &hop, &probe);
-                if claim.fresh >> probe.hops.len() & 1 == 1 {
+                if is_fresh(&claim, &probe) || is_at_branches(&probe) {
                     return self.claim(node, node.now + MEASURED_WITHIN, link, probe);
                 }
             }
@@ -101,12 +101,10 @@ impl Owner {
     /// Handles a probe on its way home. This node's grant shrinks to what the whole path has granted, which is
     /// nothing if the path ended short of the destination.
     pub fn pass_back(&mut self, node: &mut View<'_>, mut probe: Probe) {
-        let (key, at, granted) = ((probe.ingress, probe.ticket), probe.back.len(), probe.granted());
-        if let (Purpose::Reserve(_), Some(hop)) = (probe.purpose, probe.hops.get_mut(at)) {
-            for (queue, ..) in queues(node, hop.link) {
-                self.accounts.entry(queue).and_modify(|account| account.amend_grant(key, granted));
-            }
-            *hop = as_told(node, probe.purpose, self.describe(node, hop.link));
+        let at = probe.back.len();
+        if let (Purpose::Reserve(_), Some(&Hop { link, .. })) = (probe.purpose, probe.hops.get(at)) {
+            self.amend_grant(node, link, &probe, probe.granted());
+            probe.hops[at] = as_told(node, probe.purpose, self.describe(node, link));
         } else if let Some(&hop) = probe.hops.get(at).filter(|hop| hop.is_unreported()) {
             let report = brief(self.describe_to(node, hop.link, &probe));
             probe.hops[at] = Hop { window: report.window.max(hop.window), ..report };
@@ -128,18 +126,82 @@ impl Owner {
     /// Lowers the probe's claim to the link's room, and reserves that much. If a measurement may soon show
     /// more room, the claim waits for it, until `latest` at most.
     fn claim(&mut self, node: &mut View<'_>, latest: Time, link: LinkId, mut probe: Probe) {
-        let Purpose::Reserve(claim) = &mut probe.purpose else { return };
-        // A claim that is renewed takes the place of the earlier one.
-        for (queue, ..) in queues(node, link) {
-            self.accounts.entry(queue).and_modify(|it| it.amend_grant((probe.ingress, probe.ticket), 0.0));
+        let Purpose::Reserve(claim) = probe.purpose else { return };
+        if is_at_branches(&probe) {
+            return self.claim_branches(node, latest, claim, probe);
         }
+        // A claim that is renewed takes the place of the earlier one.
+        self.amend_grant(node, link, &probe, 0.0);
+        let dests = Vec::from_iter(asked_branches(&probe, claim).map(|it| it.0).chain([probe.dest]));
+        let Some((claim, hop)) = self.grant(node, (latest, link), (&probe, &dests), claim) else {
+            return self.wait(latest, link, probe);
+        };
+        probe.purpose = Purpose::Reserve(claim);
+        if claim.rate > 0.0 {
+            return send_on(node, probe, hop);
+        }
+        probe.hops.push(hop);
+        node.send_home(probe);
+    }
+
+    /// The same at the last relay, for a claim of several routes. They share out what the tunnels so far have granted.
+    fn claim_branches(&mut self, node: &mut View<'_>, latest: Time, claim: Claim, mut probe: Probe) {
+        let asked = Vec::from_iter(asked_branches(&probe, claim));
+        let withdraw = |this: &mut Self, node: &View<'_>| {
+            asked.iter().for_each(|&(_, link, _)| this.amend_grant(node, link, &probe, 0.0));
+        };
+        withdraw(self, node);
+        // Each rate was rounded up by itself, so they may add up to more than the claim that has their sum.
+        let (mut left, mut answers) = (claim.rate / ROUNDING, Vec::new());
+        for &(dest, link, whole) in &asked {
+            let (own, dead) = (Claim { rate: whole.rate.min(left), ..whole }, Hop::dead(node.me(), link));
+            let answer = if own.rate < whole.least.min(whole.rate) {
+                Some((0.0, dead.unreported()))
+            } else if node.vector.table.unheard.contains(&link) || probe.back.last() == Some(&link) {
+                Some((0.0, dead))
+            } else if is_fresh(&claim, &probe) {
+                expect(node, link, &probe, own.rate);
+                self.grant(node, (latest, link), (&probe, &[dest]), own).map(|(own, hop)| (own.rate, hop))
+            } else {
+                Some((own.rate, brief(self.describe(node, link))))
+            };
+            left -= answer.map_or(own.rate, |it| it.0);
+            answers.push(answer);
+        }
+        let Some(answers) = answers.into_iter().collect::<Option<Vec<_>>>() else {
+            withdraw(self, node);
+            return self.wait(latest, asked[0].1, probe);
+        };
+        answers.iter().for_each(|(_, hop)| self.watch(node, hop, &probe));
+        // The path counts as whole, and its shared tunnels keep only what the branches have taken.
+        probe.purpose = Purpose::Reserve(Claim { rate: answers.iter().map(|it| it.0).sum(), ..claim });
+        probe.hops.push(Hop { cost: Metric::ZERO, ..Hop::dead(probe.dest, LinkId(0)) });
+        probe.branches = answers.into_iter().map(|(rate, hop)| Branch::Answered { rate, hop }).collect();
+        node.send_home(probe);
+    }
+
+    fn amend_grant(&mut self, node: &View<'_>, link: LinkId, probe: &Probe, rate: Rate) {
+        for (queue, ..) in queues(node, link) {
+            self.accounts.entry(queue).and_modify(|it| it.amend_grant((probe.ingress, probe.ticket), rate));
+        }
+    }
+
+    /// Reserves what the link can give to a claim of the probe's routes to `dests`. Returns the claim as it is granted, with
+    /// the link's report, or `None` if it should wait.
+    fn grant(
+        &mut self,
+        node: &mut View<'_>,
+        (latest, link): (Time, LinkId),
+        (probe, dests): (&Probe, &[NodeId]),
+        mut claim: Claim,
+    ) -> Option<(Claim, Hop)> {
         if claim.pressing
-            && granted(&self.tightest(node, link).1, claim) < claim.rate
+            && granted(&self.tightest(node, link).1, &claim) < claim.rate
             && let Some(Some(it)) = node.links.get_mut(link.index())
             && it.capacity.forget_hearsay(node.now)
         {
             // No mere hearsay keeps out traffic that is being lost. The link's account learns of that at the next tick.
-            return self.wait(latest, link, probe);
+            return None;
         }
         let kind = match claim.elasticity {
             Elasticity::Repair => Newcomer::Copies,
@@ -149,7 +211,7 @@ impl Owner {
         let (now, queues) = (node.now, queues(node, link));
         let (_, hop) = self.tightest_for(node, link, kind);
         let in_doubt = !hop.measured || queues.iter().any(|(_, usage, _)| usage.left.is_some());
-        let mut grant = granted(&hop, claim);
+        let mut grant = granted(&hop, &claim);
         // If every ingress could bet on an unmeasured tunnel, they would all move there as a herd.
         let is_bet_on = !hop.measured
             && hop.room(claim.elasticity, BRIM) < 0.0
@@ -160,28 +222,25 @@ impl Owner {
             let measured =
                 queues.iter().filter(|(_, usage, _)| usage.measured).map(|(_, usage, _)| usage.capacity);
             let capacity = measured.fold(Rate::INFINITY, Rate::min);
-            grant = granted(&Hop { capacity, measured: true, ..hop }, claim).max(grant);
+            grant = granted(&Hop { capacity, measured: true, ..hop }, &claim).max(grant);
         } else if in_doubt && grant < claim.rate {
             let may_wait = now < latest && self.waiting_bytes < MOST_WAITING_BYTES;
             if may_wait && queues.iter().any(|(_, usage, _)| usage.measuring) {
-                return self.wait(latest, link, probe);
+                return None;
             }
         }
         // Flows that have just followed the vector off this link must not come back to it by a detour, which
         // would be a flap. An ingress that sends nothing by this node's route has no such flows, and flows that
-        // have begun since are none.
-        let barred = if claim.elasticity == Elasticity::Repair {
-            // Repair packets have left no link.
-            false
-        } else {
-            let ago_on_arrival = latest - node.vector.changed(probe.dest) - MEASURED_WITHIN;
-            let would_return = node.vector.has_left(now, probe.dest, link, claim.gain == 0.0)
-                && claim.oldest.is_none_or(|age| age.span() > ago_on_arrival)
-                && follows_vector(node, probe.ingress, probe.dest);
-            claim.left = Age::new(ago_on_arrival).filter(|_| would_return);
-            would_return
-        };
-        claim.rate = if barred { 0.0 } else { grant };
+        // have begun since are none. Repair packets have left no link.
+        let ago_on_arrival = |dest| latest - node.vector.changed(dest) - MEASURED_WITHIN;
+        let would_return = dests.iter().copied().find(|&dest| {
+            claim.elasticity != Elasticity::Repair
+                && node.vector.has_left(now, dest, link, claim.gain == 0.0)
+                && claim.oldest.is_none_or(|age| age.span() > ago_on_arrival(dest))
+                && follows_vector(node, probe.ingress, dest)
+        });
+        claim.left = would_return.and_then(|dest| Age::new(ago_on_arrival(dest)));
+        claim.rate = if would_return.is_some() { 0.0 } else { grant };
         for &(queue, usage, _) in &queues {
             let account = self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage));
             account.repair = repair_rate(node, queue);
@@ -193,10 +252,8 @@ impl Owner {
         if claim.rate == 0.0 {
             // Traffic that is being lost has had all that the tunnel is known to carry. So that bound is reported as
             // measured, and the ingress stops planning to use the tunnel.
-            probe
-                .hops
-                .push(Hop { measured: claim.pressing || as_told(node, probe.purpose, hop).measured, ..hop });
-            return node.send_home(probe);
+            let measured = claim.pressing || as_told(node, probe.purpose, hop).measured;
+            return Some((claim, Hop { measured, ..hop }));
         }
         for (queue, ..) in queues {
             let key = (probe.ingress, probe.ticket);
@@ -204,11 +261,12 @@ impl Owner {
                 .entry(queue)
                 .and_modify(|account| account.grant(now, key, claim.elasticity, claim.rate));
         }
-        send_on(node, probe, self.describe(node, link));
+        Some((claim, as_told(node, probe.purpose, self.describe(node, link))))
     }
 
     fn wait(&mut self, latest: Time, link: LinkId, probe: Probe) {
-        self.waiting_bytes += size_of::<Probe>() + probe.hops.capacity() * size_of::<Hop>();
+        self.waiting_bytes +=
+            size_of::<Probe>() + probe.hops.capacity() * size_of::<Hop>() + size_of_val(&probe.branches[..]);
         self.waiting.push((latest, link, probe));
     }
 
@@ -268,6 +326,31 @@ impl Owner {
             !watchers.until.is_empty()
         });
     }
+}
+
+/// Tells the link how large the packets are that want this much room.
+fn expect(node: &mut View<'_>, link: LinkId, probe: &Probe, rate: Rate) {
+    if let (Some(Some(link)), Some(size)) = (node.links.get_mut(link.index()), probe.packet_size) {
+        link.capacity.expect(node.now, rate, size.get().into());
+    }
+}
+
+/// Whether the claim wants room on the tunnel that its probe has reached.
+fn is_fresh(claim: &Claim, probe: &Probe) -> bool {
+    claim.fresh >> probe.hops.len() & 1 == 1
+}
+
+/// The destination, the last link and the claim of each route that the probe's `claim` is for, if it is for several.
+fn asked_branches(probe: &Probe, claim: Claim) -> impl Iterator<Item = (NodeId, LinkId, Claim)> {
+    probe.branches.iter().filter_map(move |branch| match *branch {
+        Branch::Asked { dest, link, rate, least } => Some((dest, link, Claim { rate, least, ..claim })),
+        Branch::Answered { .. } => None,
+    })
+}
+
+/// Whether the probe has reached the relay at which its routes part.
+fn is_at_branches(probe: &Probe) -> bool {
+    probe.ahead.is_empty() && !probe.branches.is_empty()
 }
 
 /// Whether traffic from `ingress` to `dest` leaves by this node's next hop.

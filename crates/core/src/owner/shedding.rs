@@ -4,7 +4,7 @@
 //! for all of them before its auction. While traffic is being lost it also runs early auctions, each of which
 //! releases a share of the excess in proportion to the senders that have answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::account::Account;
 use super::auction::{self, Precedence};
@@ -12,26 +12,20 @@ use super::priorities;
 use super::queues::Queue;
 use super::view::View;
 use crate::link::BULK_SHARE;
-use crate::wire::{Body, Hop, Offer, Release};
+use crate::wire::{Body, Hop, Notice, Offer, Release};
 use crate::{ByPriority, HIGH_SHARE, NodeId, Priority, Rate, Sender, Span, Time};
 
 /// The heaviest senders are asked until together they carry this many times the excess, so that the auction
 /// has a choice of cheap moves.
 const CHOICE: f64 = 12.0;
-/// One round asks at most this many senders, and two more for each that has left since the queue became full. So many
-/// are asked only where asking helps.
-const FIRST_ASKED: usize = 64;
-/// The most senders that may owe an answer. Their notices and probes share a few links' streams, which carry those of
-/// about this many in a second. With more, negotiations run out of time, and fewer routes move.
-const MOST_UNANSWERED: usize = 256;
-/// A sender that has been released is asked last for this long. It needs that time to claim room and move, and its
-/// rate to fade from the meter.
-const LEAVES_WITHIN: Span = Span::millis(2500);
+/// One round asks at most this many routes one by one. Each costs hundreds of bytes in notices and probes, which share
+/// a few links' streams. The lighter routes are asked as one *crowd* for each ingress.
+const ASKED_SINGLY: usize = 64;
+/// One round asks at most so many crowds, with so many routes in all. A stream carries their claims in about a second.
+const MOST_CROWDS: usize = 192;
+const MOST_IN_CROWDS: usize = 8192;
 /// Bounds the memory that offers take which nobody asked for.
 const MOST_OFFERS: usize = 8192;
-/// Where there are more senders than a round asks, those that were passed over sit out this many more of the
-/// waits between rounds. Those grow while nothing is released, so ever lighter senders get a turn.
-const SAT_OUT: u64 = 8;
 /// How long a round waits for offers. A sender may need several round trips to survey its paths and find detours.
 const ROUND: Span = Span::millis(1500);
 /// How long a round waits for offers while the queue is losing traffic.
@@ -54,7 +48,7 @@ const LONGEST_BULK_BACKOFF: Span = Span::secs(12);
 /// cannot move yet. Any loss meanwhile falls on the lower one. Half of a settling window is then left for the move.
 const PATIENCE: Span = Span::secs(5);
 
-/// An ingress and a destination.
+/// An ingress and a destination, or the ingress twice for its crowd.
 type Route = (NodeId, NodeId);
 
 #[derive(Clone, Debug)]
@@ -70,8 +64,6 @@ struct Round {
     offers: BTreeMap<Route, Offer>,
     /// Some auction of this round has released load.
     relieved: bool,
-    /// The queue has more senders than a first round asks.
-    has_crowd: bool,
 }
 
 impl Round {
@@ -111,11 +103,7 @@ pub(super) struct Shedding {
     backoff: Span,
     /// The number of senders that the last round asked.
     asked: u64,
-    /// When each sender was asked that has yet to answer. An answer is expected for the length of a [`ROUND`].
-    unanswered: BTreeMap<Route, Time>,
     full_since: Option<Time>,
-    /// The number of releases since then. It is halved by each round that has none.
-    released: usize,
 }
 
 impl Shedding {
@@ -126,7 +114,6 @@ impl Shedding {
     }
 
     pub fn observe(&mut self, now: Time, hop: &Hop) {
-        self.released *= usize::from(hop.full);
         self.full_since = hop.full.then(|| self.full_since.unwrap_or(now));
     }
 
@@ -148,9 +135,7 @@ impl Shedding {
     /// queue, and each sender comes with a report on the link that it uses.
     pub fn solicit(&mut self, node: &mut View<'_>, hop: &Hop, excess: Rate, mut senders: Vec<(Sender, Hop)>) {
         let now = node.now;
-        let has_crowd = senders.len() > FIRST_ASKED;
-        let longer = if has_crowd { self.backoff * SAT_OUT } else { Span::ZERO };
-        self.passed_over.retain(|_, until| now < *until + longer);
+        self.passed_over.retain(|_, until| now < *until);
         let is_last = |sender: &Sender| self.passed_over.contains_key(&(sender.ingress, sender.dest));
         senders.sort_by(|(a, _), (b, _)| {
             (is_last(a), a.priority).cmp(&(is_last(b), b.priority)).then(b.rate.total_cmp(&a.rate))
@@ -159,19 +144,28 @@ impl Shedding {
         // A sender's rate does not tell whether it is bulk, so all that are heavy enough to be are asked.
         let may_be_bulk = |rate| hop.bulk > 0.0 && rate >= BULK_SHARE * (hop.firm + hop.bulk);
         let loads = priorities::loads(senders.iter().map(|it| &it.0));
-        self.unanswered.retain(|_, asked| now - *asked < ROUND);
-        let most = (FIRST_ASKED + 2 * self.released).min(MOST_UNANSWERED - self.unanswered.len());
         let mut awaited = BTreeMap::<_, ByPriority<Rate>>::new();
-        for (Sender { ingress, dest, priority, rate, .. }, hop) in senders.into_iter().take(most) {
-            if wanted > 0.0 || may_be_bulk(rate) {
-                let ask = || {
-                    wanted -= rate;
-                    self.unanswered.insert((ingress, dest), now);
-                    node.notify(ingress, Body::Solicit { dest, hop });
-                    ByPriority::default()
-                };
-                awaited.entry((ingress, dest)).or_insert_with(ask)[priority] = rate;
+        let (mut crowds, mut in_crowds) = (BTreeMap::<NodeId, (Hop, BTreeSet<NodeId>)>::new(), 0);
+        for (Sender { ingress, dest, priority, rate, .. }, hop) in senders {
+            if let Some(rates) = awaited.get_mut(&(ingress, dest)) {
+                rates[priority] = rate;
+            } else if awaited.len() < ASKED_SINGLY && (wanted > 0.0 || may_be_bulk(rate)) {
+                wanted -= rate;
+                awaited.entry((ingress, dest)).or_default()[priority] = rate;
+                node.notify(ingress, Body::Solicit { dest, hop });
+            } else if wanted > 0.0
+                && in_crowds < MOST_IN_CROWDS
+                && (crowds.len() < MOST_CROWDS || crowds.contains_key(&ingress))
+                && let (first, dests) = crowds.entry(ingress).or_insert((hop, BTreeSet::new()))
+                && first.link == hop.link
+                && dests.len() < Notice::LARGEST_CROWD
+            {
+                (wanted, in_crowds) = (wanted - rate, in_crowds + usize::from(dests.insert(dest)));
+                awaited.entry((ingress, ingress)).or_default()[priority] += rate;
             }
+        }
+        for (ingress, (hop, dests)) in crowds {
+            node.notify(ingress, Body::SolicitCrowd { dests: Vec::from_iter(dests), hop });
         }
         self.asked = awaited.len() as u64;
         let (next_auction, closes) = (now + EARLY_EVERY, now + ROUND);
@@ -183,7 +177,6 @@ impl Shedding {
             answered: 0.0,
             offers: BTreeMap::new(),
             relieved: false,
-            has_crowd,
         });
     }
 
@@ -194,7 +187,6 @@ impl Shedding {
     /// Takes an offer, whether or not it was asked for. The offer is given back if no round is running, or
     /// the round has too many.
     pub fn hear(&mut self, ingress: NodeId, offer: Offer) -> Result<(), Offer> {
-        self.unanswered.remove(&(ingress, offer.dest));
         let Some(round) = self.round.as_mut().filter(|round| round.offers.len() < MOST_OFFERS) else {
             return Err(offer);
         };
@@ -255,9 +247,10 @@ impl Shedding {
         {
             if rate > 0.0 && account.can_agree() {
                 account.release(now, (ingress, dest.0), released);
-                (round.relieved, self.released) = (true, self.released + 1);
-                if round.has_crowd {
-                    self.passed_over.insert(route, now + LEAVES_WITHIN);
+                round.relieved = true;
+                // It is busy with its claims, so the next round spends its place on another.
+                if self.asked > ASKED_SINGLY as u64 {
+                    self.passed_over.insert(route, now + PASS_OVER);
                 }
                 // The clearing harm is that of another priority's flows, and so no limit to these.
                 let is_outranked = offer.lots.iter().any(|lot| lot.priority < outcome.last);
@@ -275,12 +268,12 @@ impl Shedding {
         }
         if let Some(Round { awaited, relieved, .. }) = self.round.take_if(|_| last) {
             self.left_out_some = !awaited.is_empty();
-            let silent = awaited.into_keys().filter(|_| !relieved || self.asked > FIRST_ASKED as u64 / 2);
+            let silent = awaited.into_keys().filter(|_| !relieved || self.asked > ASKED_SINGLY as u64 / 2);
             self.passed_over.extend(silent.map(|route| (route, now + ROUND + PASS_OVER)));
             let longer = if hop.is_overflowing() { self.backoff * 5 / 4 } else { self.backoff * 2 };
             self.backoff =
                 if relieved { FIRST_BACKOFF } else { longer.clamp(FIRST_BACKOFF, LONGEST_BULK_BACKOFF) };
-            (self.closed, self.released) = (now, if relieved { self.released } else { self.released / 2 });
+            self.closed = now;
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::readings::Readings;
 use crate::vector::{Lane, Vector};
-use crate::wire::{Body, MAX_SEGMENT, Message, Probe, Purpose, Traits};
+use crate::wire::{Body, Branch, MAX_SEGMENT, Message, Probe, Purpose, Traits};
 use crate::{LinkId, Meter, NodeId, Sender, Span, Time, Usage};
 
 /// On its first so many hops, out and back, a refresh probe waits to travel with a hello. If it waited on
@@ -92,6 +92,7 @@ impl View<'_> {
     pub fn send_home(&mut self, mut probe: Probe) {
         probe.homeward = true;
         probe.ahead.clear();
+        probe.branches.retain(|it| matches!(it, Branch::Answered { .. }));
         match probe.back.pop() {
             Some(link) => self.send_probe(link, probe),
             None => self.mailbox.add_probe(probe),

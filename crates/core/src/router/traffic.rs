@@ -171,6 +171,9 @@ impl Traffic {
             Body::Report { hop, .. } => self.ingress.hear_report(&mut parts.ingress(), from, hop),
             Body::TurnedBack { ticket, .. } => self.ingress.hear_turned_back(&parts.ingress(), ticket),
             Body::Solicit { dest, hop } => self.ingress.hear_solicit(&mut parts.ingress(), from, dest, hop),
+            Body::SolicitCrowd { dests, hop } => {
+                self.ingress.hear_solicit_crowd(&mut parts.ingress(), from, &dests, hop)
+            }
             Body::Release(release) => self.ingress.hear_release(&mut parts.ingress(), from, release),
             Body::Poll(poll) => {
                 answer_poll(&mut parts.ingress(), from, &poll, (MAX_HOPS as u8).saturating_sub(hops_left))

@@ -42,7 +42,11 @@ impl Lane {
                 Body::Report { .. } | Body::TurnedBack { .. } | Body::Evict { .. } | Body::Shifted { .. } => {
                     Alarm
                 }
-                Body::Solicit { .. } | Body::Offer(_) | Body::Release(_) | Body::Amend { .. } => Negotiation,
+                Body::Solicit { .. }
+                | Body::SolicitCrowd { .. }
+                | Body::Offer(_)
+                | Body::Release(_)
+                | Body::Amend { .. } => Negotiation,
                 Body::Poll(Poll { urgent: true, .. })
                 | Body::Receipt(Receipt { urgent: true, .. })
                 | Body::Stranded { .. }

@@ -6,6 +6,10 @@ use crate::{LinkId, Rate, Span};
 /// The longest path that can be probed, which is the longest that a TTL of 64 allows.
 pub const MAX_HOPS: usize = 64;
 
+/// Rates on the wire are rounded by up to 0.4%. A grant or a relief counts as whole from this share on, so
+/// that rounding neither costs a flow its path nor moves one flow too many.
+pub(crate) const ROUNDING: f64 = 0.99;
+
 /// Rates travel as the upper 16 bits of an `f32` less its sign, rounded up, which keeps them to 0.4%.
 pub(super) fn put_rate(out: &mut Vec<u8>, rate: Rate) {
     let bits = (rate.clamp(0.0, 1e15).abs() as f32).to_bits().div_ceil(1 << 15);

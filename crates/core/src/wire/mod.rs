@@ -26,6 +26,7 @@ pub use census::{
 pub use clock::{ClockState, Era};
 pub use codec::Malformed;
 pub use fields::MAX_HOPS;
+pub(crate) use fields::ROUNDING;
 pub use group::{Attachment, Members, WantMembers};
 pub use map::{Adjacency, Annex, GroupState, MapPart, Traits};
 pub use message::{Message, Reach, RecordPart, Request, Scope, ShiftKind, Shifted, Update};
@@ -34,7 +35,7 @@ pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_
 pub use padding::Padding;
 pub use pause::Pause;
 pub use policy::{Introduction, PolicyFrame, PolicySummary};
-pub use probe::{Age, Claim, Detail, Elasticity, Hop, Probe, Purpose, Yield};
+pub use probe::{Age, Branch, Claim, Detail, Elasticity, Hop, Probe, Purpose, Yield};
 pub use receipt::{FarClock, PathSkew, Poll, Receipt};
 
 use crate::NodeId;

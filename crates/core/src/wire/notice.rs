@@ -25,6 +25,9 @@ pub enum Body {
     TurnedBack { ticket: u16, back: Vec<LinkId> },
     /// To an ingress: what would it take to move its traffic for `dest` off this tunnel?
     Solicit { dest: NodeId, hop: Hop },
+    /// The same for its routes to all these `dests` together. The offer and the release for such a *crowd* name the
+    /// ingress itself as their destination.
+    SolicitCrowd { dests: Vec<NodeId>, hop: Hop },
     /// To the owner: the flows that the ingress could move off the tunnel.
     Offer(Offer),
     /// To an ingress, in answer to an offer that had lots: how much is to leave.
@@ -112,6 +115,9 @@ pub struct Release {
 }
 
 impl Notice {
+    /// The most destinations in a [`Body::SolicitCrowd`].
+    pub const LARGEST_CROWD: usize = u8::MAX as usize;
+
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         out.node(self.from);
         out.node(self.to);
@@ -132,6 +138,12 @@ impl Notice {
                 out.push(1);
                 out.node(*dest);
                 hop.encode(out);
+            }
+            Body::SolicitCrowd { dests, hop } => {
+                out.push(30);
+                hop.encode(out);
+                out.push(dests.len() as u8);
+                dests.iter().for_each(|&dest| out.node(dest));
             }
             Body::Offer(offer) => {
                 // Version 0.4.1 expects a further rate here, and takes zero for none.
@@ -211,6 +223,13 @@ impl Notice {
         let body = match reader.u8()? {
             0 => Body::Report { hop: Hop::decode(reader)?, back: list(reader, link)? },
             1 => Body::Solicit { dest: reader.node()?, hop: Hop::decode(reader)? },
+            30 => {
+                let hop = Hop::decode(reader)?;
+                Body::SolicitCrowd {
+                    hop,
+                    dests: (0..reader.u8()?).map(|_| reader.node()).collect::<Decoded<_>>()?,
+                }
+            }
             2 => {
                 let (dest, link, _, sending) = (reader.node()?, link(reader)?, rate(reader)?, rate(reader)?);
                 let flags = reader.u8()?;

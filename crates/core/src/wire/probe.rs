@@ -4,6 +4,7 @@ use std::num::{NonZeroU8, NonZeroU16};
 
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{link, list, put_list, put_rate, put_sized_link, rate, sized_link};
+use super::sizes::MAX_SEGMENT;
 use crate::{ByPriority, LinkId, Metric, NodeId, Priority, Rate, Span};
 
 /// Stands for the far end of a hop that has not been reported on yet. Zero is never a node.
@@ -31,6 +32,51 @@ pub struct Probe {
     pub back: Vec<LinkId>,
     /// The reports on the tunnels so far. The path is whole if the last one leads to `dest` at a finite cost.
     pub hops: Vec<Hop>,
+    /// If a claim is for several routes, their last tunnels, which all start at the last relay of its path. The first
+    /// is the one to `dest`. They are asked on the way out, and answered on the way home. A node of version 0.4.1 drops them.
+    pub branches: Vec<Branch>,
+}
+
+/// One route's part in a claim for several: its last tunnel.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Branch {
+    /// `rate` and `least` are as in a [`Claim`].
+    Asked { dest: NodeId, link: LinkId, rate: Rate, least: Rate },
+    /// The hop is [unreported](Hop::unreported) if the tunnels before it left nothing for this route.
+    Answered { rate: Rate, hop: Hop },
+}
+
+impl Branch {
+    /// The most branches with which a probe of so many hops is sure to fit a segment, but at least one.
+    pub fn most_after(hops: usize) -> usize {
+        /// The longest that a branch can be, or a hop with its link back. The rest of a claim is at most twice this.
+        const LONGEST: usize = 28;
+        (MAX_SEGMENT / LONGEST).saturating_sub(hops + 3).max(1)
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        match *self {
+            Self::Asked { dest, link, rate, least } => {
+                put_rate(out, rate);
+                put_rate(out, least);
+                out.node(dest);
+                out.varint(link.0);
+            }
+            Self::Answered { rate, hop } => {
+                put_rate(out, rate);
+                hop.encode(out);
+            }
+        }
+    }
+
+    fn decode(body: &mut Reader<'_>, is_answered: bool) -> Decoded<Self> {
+        Ok(match is_answered {
+            false => {
+                Self::Asked { rate: rate(body)?, least: rate(body)?, dest: body.node()?, link: link(body)? }
+            }
+            true => Self::Answered { rate: rate(body)?, hop: Hop::decode(body)? },
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -147,7 +193,7 @@ pub struct Detail {
 }
 
 /// A time of up to about a minute, in whole steps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Age(NonZeroU8);
 
 impl Age {
@@ -332,6 +378,10 @@ impl Probe {
         if let Purpose::Reserve(Claim { hasty, oldest, left, .. }) = self.purpose {
             let [oldest, left] = [oldest, left].map(|age| age.map_or(0, |it| it.0.get()));
             tail[1..].copy_from_slice(&[hasty.into(), oldest, left]);
+            if !self.branches.is_empty() {
+                out.extend(tail);
+                return put_list(out, &self.branches, Branch::encode);
+            }
         } else if self.has_high || self.hops.iter().any(|hop| hop.yields != Yield::default()) {
             out.extend([tail[0], self.has_high.into()]);
             for (at, hop) in self.hops.iter().enumerate().filter(|(_, hop)| hop.yields != Yield::default()) {
@@ -375,9 +425,13 @@ impl Probe {
         let packet_size = NonZeroU16::new(SIZE_STEP * u16::from(steps));
         let flag = body.u8() == Ok(1);
         let has_high = flag && !matches!(purpose, Purpose::Reserve(_));
+        let mut branches = Vec::new();
         if let Purpose::Reserve(claim) = &mut purpose {
             claim.hasty = flag;
             [claim.oldest, claim.left] = [(); 2].map(|()| body.u8().ok().and_then(NonZeroU8::new).map(Age));
+            if !body.is_empty() {
+                branches = list(body, |it| Branch::decode(it, kind & 1 == 1))?;
+            }
         } else {
             // Whatever follows the hops' yields is left to later versions.
             while let Some(hop) = body.u8().ok().and_then(|at| hops.get_mut(usize::from(at))) {
@@ -395,6 +449,7 @@ impl Probe {
             ahead,
             back,
             hops,
+            branches,
         }))
     }
 }

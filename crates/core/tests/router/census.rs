@@ -292,6 +292,7 @@ fn a_steady_stream_of_probes_does_not_starve_a_census() {
             ahead,
             back,
             hops,
+            branches: Vec::new(),
         };
         puppet.say(&mut net, [Message::Probe(probe.into())]);
         puppet.run(&mut net, 10);

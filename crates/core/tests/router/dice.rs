@@ -4,10 +4,10 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::wire::{
-    Ack, Adjacency, Age, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
-    Elasticity, Era, FarClock, FlowGroup, GroupState, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members,
-    Message, NodeFacts, Notice, Offer, Packet, Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt,
-    RecordPart, Release, Request, Scope, ShiftKind, Shifted, StrandedPart, Traits, TunnelFacts,
+    Ack, Adjacency, Age, Annex, Attachment, Body, Branch, Car, Census, CensusBody, Claim, ClockState, Detail,
+    Echo, Elasticity, Era, FarClock, FlowGroup, GroupState, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart,
+    Members, Message, NodeFacts, Notice, Offer, Packet, Parallel, PathSkew, Poll, Probe, Purpose, Reach,
+    Receipt, RecordPart, Release, Request, Scope, ShiftKind, Shifted, StrandedPart, Traits, TunnelFacts,
     TunnelReading, TunnelState, Update, WantMembers, Yield,
 };
 use neap_core::{
@@ -131,12 +131,22 @@ impl Dice {
         self.maybe(|it| Yield { to_high: it.rate() as f32, to_normal: it.rate() as f32 }).unwrap_or_default()
     }
 
+    pub fn branch(&mut self, is_answered: bool) -> Branch {
+        match is_answered {
+            true => Branch::Answered { rate: self.rate(), hop: self.hop() },
+            false => {
+                Branch::Asked { dest: self.node(), link: self.link(), rate: self.rate(), least: self.rate() }
+            }
+        }
+    }
+
     fn probe(&mut self) -> Probe {
         let purposes = [Purpose::Query(self.rate()), Purpose::Survey, Purpose::Refresh, Purpose::Trace];
         let purpose = purposes.get(self.below(7) as usize).copied();
         let (ahead, behind) = (self.path_length(), self.path_length());
         // A probe on its way out has one hop more than it has links home.
         let home = if self.below(4) > 0 { behind } else { self.up_to(behind as u64) as usize };
+        let homeward = self.flag();
         Probe {
             ingress: self.node(),
             dest: self.node(),
@@ -144,7 +154,8 @@ impl Dice {
             purpose: purpose.unwrap_or_else(|| Purpose::Reserve(self.claim())),
             packet_size: (8 * self.below(255) as u16).try_into().ok(),
             has_high: purpose.is_some() && self.flag(),
-            homeward: self.flag(),
+            homeward,
+            branches: self.list(if purpose.is_some() { 0 } else { 4 }, |it| it.branch(homeward)),
             ahead: (0..ahead).map(|_| self.link()).collect(),
             back: (0..home).map(|_| self.link()).collect(),
             hops: (0..=behind)
@@ -241,6 +252,7 @@ impl Dice {
     fn notice(&mut self) -> Notice {
         let body = match self.below(12) {
             0 => Body::Report { hop: self.hop(), back: self.list(MAX_HOPS, |it| LinkId(it.up_to(3) as u16)) },
+            1 if self.flag() => Body::SolicitCrowd { dests: self.list(255, Self::node), hop: self.hop() },
             1 => Body::Solicit { dest: self.node(), hop: self.hop() },
             2 => Body::Offer(self.offer()),
             3 => Body::Release(self.release()),

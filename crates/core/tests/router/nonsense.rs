@@ -52,12 +52,16 @@ fn false_answers(dice: &mut Dice, question: Message) -> Vec<Message> {
             probe.hops.push(Hop { to: probe.dest, ..dice.hop() });
             if let Purpose::Reserve(claim) = &mut probe.purpose {
                 claim.rate = dice.rate();
+                probe.branches.fill_with(|| dice.branch(true));
             }
             vec![Message::Probe(Probe { homeward: true, ..*probe }.into())]
         }
         Message::Notice(heard) => {
             let body = match heard.body {
                 Body::Solicit { dest, hop } => Body::Offer(Offer { link: hop.link, dest, ..dice.offer() }),
+                Body::SolicitCrowd { hop, .. } => {
+                    Body::Offer(Offer { link: hop.link, dest: heard.to, ..dice.offer() })
+                }
                 Body::Offer(Offer { link, dest, .. }) => {
                     Body::Release(Release { link, dest, ..dice.release() })
                 }
@@ -198,6 +202,7 @@ fn probe(ingress: NodeId, ticket: u16, purpose: Purpose, ahead: Vec<LinkId>) -> 
         ahead,
         back: Vec::new(),
         hops,
+        branches: Vec::new(),
     }
 }
 
@@ -304,6 +309,7 @@ fn a_flood_of_notices_is_absorbed() {
             let bodies = [
                 Body::Report { hop, back: vec![LinkId(0); 64] },
                 Body::Solicit { dest, hop },
+                Body::SolicitCrowd { dests: vec![dest, id(3)], hop },
                 Body::Offer(Offer { sending: 1e9, lots, ..Offer::none(link, dest) }),
                 Body::Release(Release { link, dest, rate: 1e9, clearing_harm: 0.0 }),
                 Body::Amend { link, dest, rate: 0.0 },

@@ -1,11 +1,11 @@
 //! Pins the wire format with literal bytes, round trips and random input.
 
 use neap_core::wire::{
-    Ack, Adjacency, Annex, Attachment, Body, Capabilities, Car, Census, CensusBody, Claim, ClockState,
-    Detail, Echo, Elasticity, Era, FarClock, FlowGroup, Greeting, GroupState, Growth, Hello, Hop, Lot,
-    MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding,
-    Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment,
-    ShiftKind, Shifted, Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers, Yield,
+    Ack, Adjacency, Annex, Attachment, Body, Branch, Capabilities, Car, Census, CensusBody, Claim,
+    ClockState, Detail, Echo, Elasticity, Era, FarClock, FlowGroup, Greeting, GroupState, Growth, Hello, Hop,
+    Lot, MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet,
+    Padding, Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope,
+    Segment, ShiftKind, Shifted, Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers, Yield,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, EpochTag, Histogram,
@@ -94,7 +94,14 @@ fn probe(purpose: Purpose) -> Probe {
         ahead,
         back,
         hops,
+        branches: Vec::new(),
     }
+}
+
+/// A claim for several routes, of which only one is written.
+fn pooled(homeward: bool, branch: Branch) -> Message {
+    let claim = Purpose::Reserve(Claim::whole(Elasticity::Steady, 2.0, 5));
+    Message::Probe(Probe { homeward, branches: vec![branch], ..probe(claim) }.into())
 }
 
 fn notice(body: Body) -> Message {
@@ -354,6 +361,18 @@ fn messages() -> Vec<(Message, &'static str)> {
             "13 11 0009 0102 40 00 01 06 0102 09 8000 7f00 01 03",
         ),
         (notice(Body::Solicit { dest, hop: HOP }), "13 11 0009 0102 40 01 0102 01 06 0102 09 8000 7f00"),
+        (
+            notice(Body::SolicitCrowd { dests: vec![dest, NodeId(9)], hop: HOP }),
+            "13 14 0009 0102 40 1e 01 06 0102 09 8000 7f00 02 0102 0009",
+        ),
+        (
+            pooled(false, Branch::Asked { dest, link, rate: 2.0, least: 1.0 }),
+            "12 27 08 0009 0102 07 8000 8000 0000 05 02 01 02 00 01 01 06 0102 09 8000 7f00 00000000 01 8000 7f00 0102 03",
+        ),
+        (
+            pooled(true, Branch::Answered { rate: 2.0, hop: HOP }),
+            "12 2b 09 0009 0102 07 8000 8000 0000 05 02 01 02 00 01 01 06 0102 09 8000 7f00 00000000 01 8000 01 06 0102 09 8000 7f00",
+        ),
         (notice(Body::Offer(offer)), "13 17 0009 0102 40 02 0102 03 0000 8100 07 7f00 09 01 8000 02 8100"),
         (
             notice(Body::Offer(Offer {

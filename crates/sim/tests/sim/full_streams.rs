@@ -93,10 +93,23 @@ fn ten_thousand_routes_leave_a_long_trunk_and_keep_their_detours_until_those_fai
 }
 
 #[test]
-#[should_panic(expected = "known issue: each route negotiates for itself")]
 fn thousands_of_routes_leave_an_overflow_within_five_seconds() {
     let report = Sites::new(50, 1, &narrow_beside_wide(140)).all_to_all(50, 4000.0, 2).play(9, json!([]));
-    let loss = |second: usize| report.series.loss[second].unwrap();
-    assert!(loss(7) < 0.9 * loss(2), "relief has not begun: {:.2?}", report.series.loss);
-    assert!(loss(7) < 0.01, "known issue: each route negotiates for itself: {:.2?}", report.series.loss);
+    assert_relieved_from(&report, 7);
+}
+
+/// Nothing excuses a second move. Each leaf has a tunnel to either gateway, and those of the wide trunk's gateway to
+/// a quarter of the leaves are too narrow for all that would take them.
+#[test]
+fn thousands_of_routes_that_have_one_move_each_overfill_no_last_tunnel() {
+    let mut sites = Sites::new(40, 0, &narrow_beside_wide(140)).all_to_all(40, 3000.0, 12);
+    for (site, leaf) in ["a", "b"].into_iter().flat_map(|site| (0..40).map(move |leaf| (site, leaf))) {
+        let (gateway, rate_mbit) = (format!("{site}-g1"), if leaf % 4 == 0 { 20 } else { 10_000 });
+        sites.tunnels.push(
+            json!({"a": format!("{site}{leaf}"), "b": gateway, "delay_ms": 0.2, "rate_mbit": rate_mbit}),
+        );
+    }
+    let report = sites.play(24, json!([]));
+    assert_relieved_from(&report, 19);
+    assert_eq!(report.flaps, Some(0), "{report}");
 }

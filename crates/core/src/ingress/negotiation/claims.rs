@@ -16,7 +16,7 @@ use crate::ingress::steps::{crosses, links};
 use crate::ingress::view::View;
 use crate::map::{Step, Tunnel, length};
 use crate::owner::{self, GRANT_LASTS, has_jumped};
-use crate::wire::{Age, Claim, Elasticity, Hop, Probe, Purpose};
+use crate::wire::{Age, Claim, Elasticity, Hop, Probe, Purpose, ROUNDING};
 use crate::{Flow, FlowId, Metric, Rate, Span, Time};
 
 /// How long a negotiation keeps sending claims while none is granted.
@@ -33,14 +33,11 @@ const LOOKS_AGAIN_WITHIN: Span = Span::secs(1);
 /// The flows move at most this long after the first grant is heard. The other 0.7 s of the grant's life are
 /// for the grant to travel home and the traffic to reach the tunnel.
 pub(in crate::ingress) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
-/// Rates on the wire are rounded by up to 0.4%. A grant or a relief counts as whole from this share on, so
-/// that rounding neither costs a flow its path nor moves one flow too many.
-pub(in crate::ingress) const ROUNDING: f64 = 0.99;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Claims {
     /// When the first claims were sent.
-    began: Time,
+    pub began: Time,
     /// When the grants were last renewed.
     renewed: Time,
     first_grant: Option<Time>,
@@ -111,7 +108,7 @@ impl Claims {
                 node,
                 (batch[0].flow.dest, None),
                 links(&batch[0].to),
-                reserve(node.now, &batch, survey, self.hasty),
+                Purpose::Reserve(reserve(node.now, &batch, survey, self.hasty)),
             );
             self.awaited.insert(ticket, batch);
         }
@@ -156,7 +153,7 @@ impl Claims {
         let send = |batch: &[Move]| {
             let Move { flow, to, .. } = &batch[0];
             (
-                probes.send(node, (flow.dest, None), links(to), reserve(node.now, batch, survey, self.hasty)),
+                probes.claim(node, flow.dest, links(to), reserve(node.now, batch, survey, self.hasty)),
                 batch.to_vec(),
             )
         };
@@ -243,12 +240,12 @@ impl Claims {
     }
 }
 
-fn reserve(now: Time, batch: &[Move], survey: &Survey, hasty: bool) -> Purpose {
+fn reserve(now: Time, batch: &[Move], survey: &Survey, hasty: bool) -> Claim {
     let Move { elasticity, relieves, .. } = &batch[0];
     let hasty = hasty && !relieves.is_empty() && *elasticity != Elasticity::Bulk;
     // One step makes up for the rounding, and one for a claim that travels more slowly than the flows did.
     let oldest = Age::new(now - first_began(batch) + Age::STEP * 2).filter(|_| !relieves.is_empty());
-    Purpose::Reserve(Claim { hasty, oldest, ..claim_for(batch, asked(&batch[0], survey)) })
+    Claim { hasty, oldest, ..claim_for(batch, asked(&batch[0], survey)) }
 }
 
 fn first_began(moves: &[Move]) -> Time {
@@ -348,6 +345,7 @@ mod tests {
                 ahead,
                 back,
                 hops,
+                branches: Vec::new(),
             };
             claims.hear(Time(ms * 1000), &probe);
         }
@@ -401,6 +399,7 @@ mod tests {
                 ahead,
                 back,
                 hops,
+                branches: Vec::new(),
             },
         );
         assert!(claims.secured.is_empty() && claims.void.keys().eq(&[1]));

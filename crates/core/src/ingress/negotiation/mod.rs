@@ -16,30 +16,32 @@ mod offers;
 mod survey;
 mod vector;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use self::claims::Claims;
-pub(super) use self::claims::{MOVE_WITHIN, ROUNDING, fresh};
+pub(super) use self::claims::{MOVE_WITHIN, fresh};
 use self::offers::Offers;
+pub(super) use self::offers::SAME_LOT;
 use self::survey::Survey;
 use self::vector::Reroute;
 pub(super) use self::vector::vector_rates;
 use super::context::Context;
 use super::holes;
-use super::plan::{Move, Planner};
+use super::plan::{Move, Planner, Relief};
 use super::probes::{Reports, is_same};
 use super::route::{NEXT_CALL, Route};
 use super::steps::URGENT;
 use crate::ingress::view::View;
 use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel, is_longer, length};
+use crate::owner::RELEASE_LASTS;
 use crate::wire::{Hop, Probe, Release};
-use crate::{Flow, LinkId, Metric, PathId, Span, Time};
+use crate::{Flow, LinkId, Metric, PathId, Priority, Rate, Span, Time};
 
 /// How long each stage waits for its answers. That covers a round trip across the network, and an owner's
 /// wait of up to 1.5 s for other offers or for a measurement.
-const ANSWERED_WITHIN: Span = Span::secs(3);
+pub(super) const ANSWERED_WITHIN: Span = Span::secs(3);
 /// A survey skips a path that was probed this recently.
 const SURVEY_KEEPS: Span = Span::millis(500);
 /// The time allowed for a second negotiation. A negotiation may be hasty only if the route stays excused from
@@ -110,10 +112,42 @@ impl Negotiation {
         // A survey would have to cross the overflowing tunnel, and be slow or lost. While a mistake can still
         // be put right, the map's guess at the path is good enough.
         let is_hasty = hop.is_overflowing() && route.excused_for(node) > CORRECTED_WITHIN;
-        match is_hasty && route.guess_vector(&cx.graph(node, FRESH_MAP), tunnel) {
+        match is_hasty && route.guess_vector(node, &cx.graph(node, FRESH_MAP), tunnel) {
             true => Self::awaiting(node, route, BTreeSet::new()),
             false => Self::begin(node, cx, route, None),
         }
+    }
+
+    /// The moves that would take all of the route's firm load off the tunnel, by its paths as they are known.
+    pub fn ways_off(node: &View<'_>, cx: &mut Context, route: &Route, tunnel: Tunnel) -> Vec<Move> {
+        let mut this = Self::awaiting(node, route, BTreeSet::new());
+        this.end_survey(node, cx, route);
+        let graph = cx.graph(node, FRESH_MAP);
+        let mut planner = this.planner(node, route, (&graph, &cx.probes.reports), &this.survey.flows);
+        let all = Relief { rate: Rate::INFINITY, most_harm: f64::INFINITY, highest: Priority::High };
+        planner.shed([(tunnel, all)].into(), &BTreeMap::new());
+        planner.moves
+    }
+
+    /// Starts a negotiation at its claims, because a crowd's release has reached these of its [`Self::ways_off`].
+    pub fn released(
+        node: &View<'_>,
+        cx: &mut Context,
+        route: &Route,
+        release: (Tunnel, Release),
+        moves: &[Move],
+    ) -> Self {
+        let mut this = Self::awaiting(node, route, BTreeSet::new());
+        this.end_survey(node, cx, route);
+        let mut offers = Offers::in_crowd((&this.survey, &cx.probes.reports), release, moves);
+        offers.asked_by.insert(release.0);
+        Self { stage: Stage::Offering, offers, ..this }
+    }
+
+    /// What the tunnel has released, if that was so long ago that its owner no longer counts on it.
+    pub fn late_relief(&self, now: Time, tunnel: Tunnel) -> Rate {
+        let is_late = self.stage == Stage::Claiming && now - self.claims.began >= RELEASE_LASTS;
+        if is_late { self.offers.released_by(tunnel) } else { 0.0 }
     }
 
     /// Starts a negotiation that looks for shorter paths. A detour's tunnels are known, so only the vector's
@@ -212,10 +246,7 @@ impl Negotiation {
         self.timeout = node.now + ANSWERED_WITHIN;
         match self.stage {
             Stage::Surveying => {
-                self.unsurveyed.clear();
-                let known = route.paths.iter().filter(|(_, path)| !path.steps.is_empty());
-                self.survey.paths = known.map(|(&id, path)| (id, path.steps.clone())).collect();
-                self.read_flows(node, cx, route);
+                self.end_survey(node, cx, route);
                 let present = self.survey.paths.get(&PathId::VECTOR).map_or(&[][..], Vec::as_slice);
                 self.reroute.iter_mut().for_each(|reroute| reroute.claim(node, &mut cx.probes, present));
                 self.stage = Stage::Rerouting;
@@ -260,6 +291,13 @@ impl Negotiation {
 
     fn graph(&self, node: &View<'_>, cx: &mut Context) -> Arc<Graph> {
         cx.graph(node, if self.offers.asked_by.is_empty() { RECENT_MAP } else { FRESH_MAP })
+    }
+
+    fn end_survey(&mut self, node: &View<'_>, cx: &mut Context, route: &Route) {
+        self.unsurveyed.clear();
+        let known = route.paths.iter().filter(|(_, path)| !path.steps.is_empty());
+        self.survey.paths = known.map(|(&id, path)| (id, path.steps.clone())).collect();
+        self.read_flows(node, cx, route);
     }
 
     fn read_flows(&mut self, node: &View<'_>, cx: &mut Context, route: &Route) {

@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::claims::ROUNDING;
 use super::survey::Survey;
 use crate::ingress::plan::{Move, Planner, Relief, is_bulk};
 use crate::ingress::probes::Reports;
@@ -11,12 +10,12 @@ use crate::ingress::route::Route;
 use crate::ingress::view::View;
 use crate::map::Tunnel;
 use crate::owner::room::FILL;
-use crate::wire::{Body, Elasticity, Hop, Lot, Offer, Release};
+use crate::wire::{Body, Elasticity, Hop, Lot, Offer, ROUNDING, Release};
 use crate::{Flow, FlowId, HIGH_SHARE, NodeId, Priority, Rate};
 
 /// Flows share a lot, which is one entry of an offer, while their rates and harms are within this factor of
 /// the lot's first flow. That keeps an offer of thousands of flows short.
-const SAME_LOT: f64 = 1.5;
+pub(in crate::ingress) const SAME_LOT: f64 = 1.5;
 /// A route offers up to this many times a tunnel's excess, because the load may still be rising.
 const AMPLE: f64 = 2.0;
 /// A released flow may find that its planned detour has no room left. It then takes a longer one, at up to
@@ -52,10 +51,30 @@ pub(super) struct Offers {
     /// The offers said that the route is on hold. An owner releases such a route only for its own growth, so
     /// a release excuses the change.
     pub held: bool,
+    /// The route is one of a [crowd](crate::ingress::crowd), so no owner knows of it by itself.
+    is_in_crowd: bool,
     sent: BTreeMap<Tunnel, Sent>,
 }
 
 impl Offers {
+    /// Stands for the route's part in a crowd's offer, of which these `moves` have been released.
+    pub fn in_crowd(
+        known: (&Survey, &Reports),
+        (tunnel, release): (Tunnel, Release),
+        moves: &[Move],
+    ) -> Self {
+        let mut offer = Offer { sending: sending(known, tunnel), ..Offer::none(tunnel.link, release.dest) };
+        offer.add_lots(moves.iter());
+        let harms = moves.iter().map(|it| (it.flow.id, it.value)).collect();
+        let release = Some(Release { rate: moves.iter().map(|it| it.flow.rate).sum(), ..release });
+        Self { is_in_crowd: true, sent: [(tunnel, Sent { offer, harms, release })].into(), ..Self::default() }
+    }
+
+    /// What the tunnel has released.
+    pub fn released_by(&self, tunnel: Tunnel) -> Rate {
+        self.sent.get(&tunnel).and_then(|it| it.release).map_or(0.0, |it| it.rate)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.sent.is_empty()
     }
@@ -213,7 +232,7 @@ impl Offers {
 
     /// Tells each owner that released some load how much of it has really left.
     pub fn close(&self, node: &mut View<'_>, dest: NodeId, relief: impl Fn(Tunnel) -> Rate) {
-        for (tunnel, ..) in self.released() {
+        for (tunnel, ..) in self.released().filter(|_| !self.is_in_crowd) {
             node.notify(tunnel.owner, Body::Amend { link: tunnel.link, dest, rate: relief(tunnel) });
         }
     }

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 use self::pair::{Chooser, Pair, Present, joint_elasticity};
 use super::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
-use super::negotiation::{MOVE_WITHIN, ROUNDING, fresh};
+use super::negotiation::{MOVE_WITHIN, fresh};
 use super::pairs::CHOICES_AHEAD;
 use super::probes::{is_same, steps};
 use super::route::{Granted, Route};
@@ -24,7 +24,7 @@ use super::together::{Evidence, Finding};
 use crate::ingress::view::View;
 use crate::map::{RECENT_MAP, Step, Tunnel, length};
 use crate::owner::has_jumped;
-use crate::wire::{Body, Claim, Elasticity, Hop, Probe, Purpose};
+use crate::wire::{Body, Claim, Elasticity, Hop, Probe, Purpose, ROUNDING};
 use crate::{CopyCount, Flow, Metric, NoSecondPath, NodeId, PathId, Rate, Rule, Span, Time};
 
 /// How long the paths wait for another protected flow. The hold that adding them has started is over by then.

@@ -34,8 +34,8 @@ use crate::ingress::view::View;
 use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{FRESH_MAP, Graph, Step, Tunnel, length};
 use crate::owner::{FILL, has_jumped};
-use crate::vector::FlowHold;
 use crate::vector::spans_last_resort;
+use crate::vector::{FAR, FlowHold};
 use crate::wire::{Elasticity, Hop, Purpose};
 use crate::{
     Births, ByPriority, Cause, DetourView, Event, Flow, FlowId, FlowKind, Metric, NodeId, PathId, Protection,
@@ -214,14 +214,18 @@ impl Route {
         self.detours().map(|(id, path)| view(id, &path.steps)).collect()
     }
 
-    /// Returns whether one of the route's paths crosses the tunnel. If none is known to, but the map's
-    /// shortest path does, that path is taken to be the vector's.
-    pub fn guess_vector(&mut self, graph: &Graph, tunnel: Tunnel) -> bool {
+    /// Returns whether one of the route's paths crosses the tunnel, whose owner has seen its traffic. If none is known to,
+    /// the map's shortest path by the next hop and that tunnel is taken to be the vector's, unless it is too long for that.
+    pub fn guess_vector(&mut self, node: &View<'_>, graph: &Graph, tunnel: Tunnel) -> bool {
         if self.paths.values().any(|path| crosses(&path.steps, tunnel)) {
             return true;
         }
-        let guess = graph.shortest(self.dest, Metric::INFINITE, |step| Some(step.cost));
-        let Some(steps) = guess.filter(|path| crosses(path, tunnel)) else { return false };
+        let (me, next_hop) = (node.me(), node.vector.table.next_hop(self.dest));
+        let is_open = |step: &Step| step.tunnel.owner != me || Some(step.tunnel.link) == next_hop;
+        // The vector may be a little longer than the shortest path, for its hold or by way of a group's nearest gateway.
+        let longest = node.vector.metric(self.dest) + FAR;
+        let guess = graph.shortest_by(self.dest, tunnel, longest, is_open);
+        let Some(steps) = guess else { return false };
         self.paths.entry(PathId::VECTOR).and_modify(|path| (path.steps, path.hops) = (steps, Vec::new()));
         true
     }
