@@ -22,6 +22,7 @@ mod context;
 mod crowd;
 mod faults;
 mod holes;
+mod marks;
 mod monitor;
 mod negotiation;
 mod pairs;

@@ -44,6 +44,7 @@ impl Lane {
                 }
                 Body::Solicit { .. }
                 | Body::SolicitCrowd { .. }
+                | Body::Mark { .. }
                 | Body::Offer(_)
                 | Body::Release(_)
                 | Body::Amend { .. } => Negotiation,
