@@ -22,7 +22,6 @@ mod context;
 mod crowd;
 mod faults;
 mod holes;
-mod marks;
 mod monitor;
 mod negotiation;
 mod pairs;

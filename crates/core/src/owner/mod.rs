@@ -26,7 +26,6 @@ mod account;
 mod auction;
 mod growth;
 mod ledger;
-mod marks;
 mod priorities;
 mod queues;
 mod relay;
@@ -71,8 +70,6 @@ pub(crate) struct Owner {
     shifts: Vec<(LinkId, Shift)>,
     accounts: BTreeMap<Queue, Account>,
     rounds: BTreeMap<Queue, Shedding>,
-    /// For each queue that has sent marks, when their moves should show, and when it may send more.
-    marked: BTreeMap<Queue, (Time, Time)>,
     watchers: BTreeMap<LinkId, Watchers>,
     /// Claims that wait for their link's capacity to be measured, each with the time at which it stops waiting.
     waiting: Vec<(Time, LinkId, Probe)>,
@@ -159,9 +156,6 @@ impl Owner {
     fn begin_round(&mut self, node: &mut View<'_>, queue: Queue, prompted: bool) {
         let Some(account) = self.accounts.get(&queue).filter(|_| node.vector.law.detours) else { return };
         let (state, excess) = (account.describe_staying(Hop::dead(node.me(), LinkId(0))), account.excess());
-        if self.mark(node, queue, &state, excess) {
-            return;
-        }
         let shedding = self.rounds.entry(queue).or_default();
         shedding.observe(node.now, &state);
         if !shedding.is_due(node.now, &state, prompted) {

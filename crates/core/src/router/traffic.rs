@@ -174,9 +174,6 @@ impl Traffic {
             Body::SolicitCrowd { dests, hop } => {
                 self.ingress.hear_solicit_crowd(&mut parts.ingress(), from, &dests, hop)
             }
-            Body::Mark { dests, hop, rate } => {
-                self.ingress.hear_mark(&mut parts.ingress(), from, &dests, hop, rate)
-            }
             Body::Release(release) => self.ingress.hear_release(&mut parts.ingress(), from, release),
             Body::Poll(poll) => {
                 answer_poll(&mut parts.ingress(), from, &poll, (MAX_HOPS as u8).saturating_sub(hops_left))

@@ -44,7 +44,6 @@ impl Lane {
                 }
                 Body::Solicit { .. }
                 | Body::SolicitCrowd { .. }
-                | Body::Mark { .. }
                 | Body::Offer(_)
                 | Body::Release(_)
                 | Body::Amend { .. } => Negotiation,

@@ -28,8 +28,6 @@ pub enum Body {
     /// The same for its routes to all these `dests` together. The offer and the release for such a *crowd* name the
     /// ingress itself as their destination.
     SolicitCrowd { dests: Vec<NodeId>, hop: Hop },
-    /// To an ingress: move this `rate` of your routes to `dests` off this tunnel at once.
-    Mark { dests: Vec<NodeId>, hop: Hop, rate: Rate },
     /// To the owner: the flows that the ingress could move off the tunnel.
     Offer(Offer),
     /// To an ingress, in answer to an offer that had lots: how much is to leave.
@@ -147,13 +145,6 @@ impl Notice {
                 out.push(dests.len() as u8);
                 dests.iter().for_each(|&dest| out.node(dest));
             }
-            Body::Mark { dests, hop, rate } => {
-                out.push(31);
-                hop.encode(out);
-                put_rate(out, *rate);
-                out.push(dests.len() as u8);
-                dests.iter().for_each(|&dest| out.node(dest));
-            }
             Body::Offer(offer) => {
                 // Version 0.4.1 expects a further rate here, and takes zero for none.
                 begin(2, offer.dest, offer.link, 0.0);
@@ -236,14 +227,6 @@ impl Notice {
                 let hop = Hop::decode(reader)?;
                 Body::SolicitCrowd {
                     hop,
-                    dests: (0..reader.u8()?).map(|_| reader.node()).collect::<Decoded<_>>()?,
-                }
-            }
-            31 => {
-                let (hop, rate) = (Hop::decode(reader)?, rate(reader)?);
-                Body::Mark {
-                    hop,
-                    rate,
                     dests: (0..reader.u8()?).map(|_| reader.node()).collect::<Decoded<_>>()?,
                 }
             }

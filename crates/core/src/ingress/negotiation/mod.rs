@@ -109,18 +109,13 @@ impl Negotiation {
         tunnel: Tunnel,
         hop: &Hop,
     ) -> Self {
-        match Self::may_hurry(node, route, hop)
-            && route.guess_vector(node, &cx.graph(node, FRESH_MAP), tunnel)
-        {
+        // A survey would have to cross the overflowing tunnel, and be slow or lost. While a mistake can still
+        // be put right, the map's guess at the path is good enough.
+        let is_hasty = hop.is_overflowing() && route.excused_for(node) > CORRECTED_WITHIN;
+        match is_hasty && route.guess_vector(node, &cx.graph(node, FRESH_MAP), tunnel) {
             true => Self::awaiting(node, route, BTreeSet::new()),
             false => Self::begin(node, cx, route, None),
         }
-    }
-
-    /// Whether the route may leave the tunnel that `hop` describes with no survey, which would have to cross the overflow
-    /// and be slow or lost. While a mistake can still be put right, the map's guess at the path is good enough.
-    pub fn may_hurry(node: &View<'_>, route: &Route, hop: &Hop) -> bool {
-        hop.is_overflowing() && route.excused_for(node) > CORRECTED_WITHIN
     }
 
     /// The moves that would take all of the route's firm load off the tunnel, by its paths as they are known.
