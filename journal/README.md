@@ -61,6 +61,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Lost traffic does not wait, and doubt does not refuse it](relief-without-waiting.md)
 - [A second fault, and many at once](second-faults.md)
 - [Relief among many small senders](many-small-senders.md)
+- [Relief at any size: crowds, against marks](crowds-and-marks.md)
 - [Correcting a hasty placement](correcting-haste.md)
 - [Two causes of the search's failures of Locality and Repair](deferred-paths-and-paced-loss.md)
 - [Checking paths from end to end (bugs 298 and 161)](paths-end-to-end.md), and [one table of what to avoid](one-table-of-what-to-avoid.md)
