@@ -135,10 +135,12 @@ impl Schedule {
                 self.need(now, offered).min(self.most.unwrap_or(Rate::INFINITY)).max(bottleneck.line.rate)
             }
         };
-        if bottleneck.packet_room().is_some() {
-            return Some(Order { cars: LARGE, size: bottleneck.sizes.of_traffic() as usize, rate });
-        }
         let size = FILLER_BYTES as f64;
+        let most = MANY_CARS.max(offered * LONGEST.as_secs() / size);
+        if bottleneck.packet_room().is_some() {
+            let order = Order { cars: LARGE, size: bottleneck.sizes.of_traffic() as usize, rate };
+            return ((self.spent(now) + LARGE) as f64 <= most).then_some(order);
+        }
         let lasts = (jitter * TIMES_JITTER).clamp(USUAL, LONGEST.max(jitter * 2)).as_secs();
         // A full link gets a short train whatever its jitter. Its own queue looks like jitter, and all its
         // traffic would wait behind a long train.
@@ -147,7 +149,6 @@ impl Schedule {
             && GAIN * offered > rate
             && self.last_with_feelers.is_some();
         let lasts = if is_full { if shared { USUAL } else { ON_A_FULL_LINE }.as_secs() } else { lasts };
-        let most = MANY_CARS.max(offered * LONGEST.as_secs() / size);
         let wanted = (rate * lasts / size).min(most).min(MOST_CARS).min(most_bytes / size).max(FEWEST_CARS);
         // Those bytes may be cut into smaller cars, as far as the bound on cars allows.
         let (bytes, longest) = (wanted * size, most.min(MOST_CARS).min(most_bytes / LEAST_PACKET as f64));
