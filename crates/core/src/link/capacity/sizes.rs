@@ -49,7 +49,7 @@ impl Sizes {
     /// The rate that is sure to pass, if about as much or more is wanted, in packets far smaller than any that have been tried.
     pub fn room(&self, line: Line) -> Option<Rate> {
         let share = self.of_traffic() / self.tried?;
-        let is_untried = line.exact && self.matter() && ALIKE * ALIKE * share < 1.0;
+        let is_untried = self.matter() && ALIKE * ALIKE * share < 1.0;
         Some(share * line.rate).filter(|&room| is_untried && ROUGHLY * self.wanted > room)
     }
 
