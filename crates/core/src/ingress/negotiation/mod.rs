@@ -406,8 +406,11 @@ impl Negotiation {
         let mut moves = planner.moves;
         let is_known = |way: &[Step]| self.survey.paths.values().any(|path| is_same(path, way));
         moves.retain(|it| it.flow.id != NEXT_CALL || !is_known(&it.to));
-        self.claims.hasty =
-            route.excused_for(node) > CORRECTED_WITHIN && self.offers.is_losing(&cx.probes.reports);
+        // Flows that have just lost one bet on an unmeasured tunnel wait for a measurement. They would otherwise go from one
+        // narrow line to the next, until the window closed with them on the last.
+        self.claims.hasty = route.excused_for(node) > CORRECTED_WITHIN
+            && !moves.iter().any(|it| route.has_just_detoured(node.now, it.flow.id))
+            && self.offers.is_losing(&cx.probes.reports);
         self.claims.send(node, &mut cx.probes, &self.survey, moves)
     }
 

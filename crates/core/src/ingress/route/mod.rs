@@ -35,7 +35,7 @@ use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{FRESH_MAP, Graph, Step, Tunnel, length};
 use crate::owner::{FILL, has_jumped};
 use crate::vector::spans_last_resort;
-use crate::vector::{FAR, FlowHold};
+use crate::vector::{FAR, FlowHold, SETTLING};
 use crate::wire::{Elasticity, Hop, Purpose};
 use crate::{
     Births, ByPriority, Cause, DetourView, Event, Flow, FlowId, FlowKind, Metric, NodeId, PathId, Protection,
@@ -204,6 +204,11 @@ impl Route {
         let used = self.paths.keys().chain(self.second().map(|it| &it.id));
         let unused = ids.take(32).find(|id| used.clone().all(|used| used.label() != id.label()));
         unused.unwrap_or(PathId(*next_id))
+    }
+
+    /// Whether the flow has been moved to a detour, and the route has changed within the length of a settling window.
+    pub fn has_just_detoured(&self, now: Time, flow: FlowId) -> bool {
+        now - self.hold.changed < SETTLING && self.moved.get(&flow).is_some_and(|it| it.0 != PathId::VECTOR)
     }
 
     pub fn has_detours(&self) -> bool {
