@@ -16,7 +16,7 @@ const OWN_GROWTH: f64 = 0.06;
 /// The same for the rise of the queue's load, which is known less exactly.
 const RISE: f64 = 0.08;
 /// A route has clearly grown if this share of what it sends is new. Less may be the noise of its meter.
-const CLEARLY_NEW: f64 = 0.2;
+pub(crate) const CLEARLY_NEW: f64 = 0.2;
 /// How often a busy queue's senders are added up. A sender's rate lags by about as much.
 const NOTED_EVERY: Span = Span::millis(500);
 

@@ -37,6 +37,7 @@ mod view;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::account::Account;
+pub(crate) use self::growth::CLEARLY_NEW;
 pub(crate) use self::ledger::{GRANT_LASTS, RELEASE_LASTS};
 pub(crate) use self::queues::RepairLoad;
 use self::queues::{Queue, queues, read_repair_loads, repair_rate};

@@ -136,11 +136,12 @@ impl Negotiation {
         route: &Route,
         release: (Tunnel, Release),
         moves: &[Move],
+        is_held: bool,
     ) -> Self {
         let mut this = Self::awaiting(node, route, BTreeSet::new());
         this.end_survey(node, cx, route);
-        let mut offers = Offers::in_crowd((&this.survey, &cx.probes.reports), release, moves);
-        offers.asked_by.insert(release.0);
+        let growth = is_held.then(|| route.growth(node, &this.survey.flows, release.0));
+        let offers = Offers::in_crowd((&this.survey, &cx.probes.reports), release, moves, growth);
         Self { stage: Stage::Offering, offers, ..this }
     }
 

@@ -10,7 +10,7 @@ use crate::ingress::route::Route;
 use crate::ingress::view::View;
 use crate::map::Tunnel;
 use crate::owner::room::FILL;
-use crate::wire::{Body, Elasticity, Hop, Lot, Offer, ROUNDING, Release};
+use crate::wire::{Body, Elasticity, Growth, Hop, Lot, Offer, ROUNDING, Release};
 use crate::{Flow, FlowId, HIGH_SHARE, NodeId, Priority, Rate};
 
 /// Flows share a lot, which is one entry of an offer, while their rates and harms are within this factor of
@@ -62,12 +62,15 @@ impl Offers {
         known: (&Survey, &Reports),
         (tunnel, release): (Tunnel, Release),
         moves: &[Move],
+        growth: Option<Growth>,
     ) -> Self {
-        let mut offer = Offer { sending: sending(known, tunnel), ..Offer::none(tunnel.link, release.dest) };
+        let mut offer =
+            Offer { sending: sending(known, tunnel), growth, ..Offer::none(tunnel.link, release.dest) };
         offer.add_lots(moves.iter());
         let harms = moves.iter().map(|it| (it.flow.id, it.value)).collect();
         let release = Some(Release { rate: moves.iter().map(|it| it.flow.rate).sum(), ..release });
-        Self { is_in_crowd: true, sent: [(tunnel, Sent { offer, harms, release })].into(), ..Self::default() }
+        let sent = [(tunnel, Sent { offer, harms, release })].into();
+        Self { asked_by: [tunnel].into(), held: growth.is_some(), is_in_crowd: true, sent }
     }
 
     /// What the tunnel has released.
