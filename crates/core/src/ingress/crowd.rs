@@ -11,13 +11,17 @@ use std::collections::BTreeMap;
 
 use super::Ingress;
 use super::context::NOTICE_TAKES;
-use super::negotiation::{Negotiation, SAME_LOT};
+use super::negotiation::{CORRECTED_WITHIN, Negotiation, SAME_LOT};
 use super::plan::Move;
 use super::view::View;
 use crate::map::{FRESH_MAP, Tunnel};
 use crate::owner::CLEARLY_NEW;
 use crate::wire::{Body, Hop, Lot, Offer, ROUNDING, Release};
-use crate::{NodeId, Priority, Rate, Time};
+use crate::{NodeId, Priority, Rate, Span, Time};
+
+/// The time in which all the tunnels on a path notice that new flows overflow them. A crowd can spend all of an ingress's
+/// holds at once, so a route that has only one move waits for that. It then goes round all those tunnels.
+const NOTICED_WITHIN: Span = Span::secs(1);
 
 /// What has been offered to a tunnel.
 #[derive(Clone, Default)]
@@ -76,6 +80,10 @@ impl Ingress {
                 let flows = node.flows(dest);
                 let (growth, sending) =
                     (route.growth(node, &flows, tunnel), flows.iter().map(|it| it.rate).sum::<Rate>());
+                let is_new = flows.first().is_some_and(|it| now - it.began < NOTICED_WITHIN);
+                if is_new && route.excused_for(node) <= CORRECTED_WITHIN {
+                    return;
+                }
                 if !is_held {
                     crowd.moves.extend(Negotiation::ways_off(node, cx, route, tunnel));
                 } else if growth.rate > CLEARLY_NEW * sending {

@@ -46,7 +46,7 @@ pub(super) const ANSWERED_WITHIN: Span = Span::secs(3);
 const SURVEY_KEEPS: Span = Span::millis(500);
 /// The time allowed for a second negotiation. A negotiation may be hasty only if the route stays excused from
 /// its hold for this long, so that a mistake can be put right.
-const CORRECTED_WITHIN: Span = Span::secs(3);
+pub(super) const CORRECTED_WITHIN: Span = Span::secs(3);
 /// After its first release, a negotiation waits this long for the other tunnels' releases. That is the length of a
 /// round on a tunnel that overflows.
 const OTHER_RELEASES_WITHIN: Span = Span::millis(400);
