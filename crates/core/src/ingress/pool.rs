@@ -9,10 +9,20 @@ use crate::LinkId;
 use crate::owner::room::FILL;
 use crate::wire::{Branch, Claim, Elasticity, Hop, Probe, Purpose};
 
+/// What the claims of one pool have in common. But for the links, the fields are a [`Claim`]'s.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Kind {
+    shared: Vec<LinkId>,
+    elasticity: Elasticity,
+    pressing: bool,
+    hasty: bool,
+    fresh: u64,
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Pools {
-    /// The claims that have yet to leave, by what those of one pool have in common.
-    gathering: BTreeMap<(Vec<LinkId>, Elasticity, [bool; 2], u64), Vec<Probe>>,
+    /// The claims that have yet to leave.
+    gathering: BTreeMap<Kind, Vec<Probe>>,
     /// The members of each pool that is out, by the ticket of the first, which the pool travels under.
     out: BTreeMap<u16, Vec<Probe>>,
 }
@@ -39,21 +49,22 @@ fn merge(members: &[Probe]) -> Probe {
 }
 
 impl Pools {
-    /// Keeps the claim until [`Self::close`]. One that is granted by anything but its rate is given back.
+    /// Keeps the claim until [`Self::close`]. Returns it instead if it cannot be pooled, as shortcuts and bulk flows
+    /// are granted by more than their rates.
     pub fn gather(&mut self, probe: Probe) -> Option<Probe> {
         let Claim { elasticity, pressing, hasty, fresh, gain, .. } = claim_of(&probe);
         if gain > 0.0 || elasticity == Elasticity::Bulk || probe.ahead.len() < 2 {
             return Some(probe);
         }
         let shared = probe.ahead[1..].to_vec();
-        self.gathering.entry((shared, elasticity, [pressing, hasty], fresh)).or_default().push(probe);
+        self.gathering.entry(Kind { shared, elasticity, pressing, hasty, fresh }).or_default().push(probe);
         None
     }
 
     /// The probes to send for all that has been gathered.
     pub fn close(&mut self) -> Vec<Probe> {
         let mut probes = Vec::new();
-        for ((shared, ..), claims) in std::mem::take(&mut self.gathering) {
+        for (Kind { shared, .. }, claims) in std::mem::take(&mut self.gathering) {
             for members in claims.chunks(Branch::most_after(shared.len())) {
                 if let [alone] = members {
                     probes.push(alone.clone());
