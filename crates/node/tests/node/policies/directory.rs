@@ -1,5 +1,6 @@
 //! Fleets whose nodes run by the files that `neap fleet` writes, and get their tunnels from the policy.
 
+mod rules;
 mod sealed;
 
 use std::cell::Cell;
