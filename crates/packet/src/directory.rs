@@ -18,6 +18,7 @@ mod exits;
 mod guards;
 mod recall;
 mod remembered;
+mod substitutes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
@@ -32,6 +33,7 @@ use self::entry::{Entry, Role, SETTLING};
 pub use self::guards::Guards;
 pub use self::remembered::{AWAIT, LINGER, Recollection};
 use self::remembered::{NEIGHBOURS_ANSWER, Recall};
+pub use self::substitutes::Choice;
 use crate::anycast::{Anycast, Standing};
 use crate::filter::{Filter, Refusal, is_default};
 use crate::prefix_table::{Lapse, PrefixTable, Service, Slot};
@@ -91,10 +93,6 @@ pub struct Directory {
     /// The table has a new filter, newly held prefixes or other stranded traffic, and [`Self::refresh`] has not yet said so.
     refiltered: bool,
 }
-
-/// What a further [choice](Directory::choose) among a prefix's nodes must remember.
-#[derive(Debug, Default)]
-pub struct Choice(Entry);
 
 /// Sorts by address, and a prefix before those inside it.
 fn in_order(prefixes: impl IntoIterator<Item = IpNet>) -> Vec<IpNet> {
@@ -212,31 +210,6 @@ impl Directory {
     /// The nodes on whose account the prefix is the overlay's.
     pub fn claimants(&self, prefix: IpNet) -> impl Iterator<Item = NodeId> {
         self.entries.get(&prefix).into_iter().flat_map(|entry| entry.claimants())
-    }
-
-    /// Chooses among the prefix's nodes as [`Self::refresh`] does, for traffic to which they are as near as `metric` says.
-    pub fn choose(
-        &self,
-        now: Time,
-        prefix: IpNet,
-        Choice(choice): &mut Choice,
-        metric: impl Fn(NodeId) -> Metric,
-    ) -> Option<NodeId> {
-        choice.copy_claims(self.entries.get(&prefix)?);
-        let metric = |node| match metric(node) {
-            metric if metric < RESTARTING && self.is_failing_exit(node, prefix) => metric + DARK,
-            metric => metric,
-        };
-        let patience = if is_default(prefix) { LASTING } else { Span::ZERO };
-        let is_drained =
-            |node| self.drained.contains(&node) && !(is_default(prefix) && self.stopping.contains(&node));
-        choice.chosen = choice.choose((now, patience), self.me, is_drained, metric);
-        choice.chosen
-    }
-
-    /// The nodes that may serve the prefix.
-    pub fn servers(&self, prefix: IpNet) -> impl Iterator<Item = NodeId> {
-        self.entries.get(&prefix).into_iter().flat_map(|entry| entry.eligible())
     }
 
     /// Whether more than one node may serve the prefix.

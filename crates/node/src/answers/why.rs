@@ -9,7 +9,7 @@ use neap_api::control::{Alternative, Announcer, Answer, Change, Explanation, Hop
 use neap_api::text::Plain;
 use neap_api::units::{MBIT, millis};
 use neap_core::{CandidateView, LinkId, NodeId, PathId, Priority, RuleId, Span, Steering, Time, wire};
-use neap_packet::{Allowed, Wish, is_default};
+use neap_packet::{Wish, is_default};
 
 use super::flows::Pattern;
 use super::rules::Ruled;
@@ -37,14 +37,28 @@ pub struct Question {
     flows: Option<Pattern>,
     /// If an address was asked about, the sender that is meant, and the rule of its traffic.
     sender: Option<(IpAddr, Ruled)>,
+    /// The prefix is shared, and no flow shows which of its nodes the rule leads to.
+    may_have_substitute: bool,
 }
 
 impl Question {
     /// What a packet of this traffic would wish for next.
-    fn wishes(&self, rules: &Rules) -> impl Iterator<Item = Wish> + use<> {
+    fn wishes(&self, rules: &Rules) -> Vec<Wish> {
         let terms = self.sender.map(|it| it.1.terms);
         let rule = terms.and_then(|it| rules.id(it)).filter(|&it| it >= RuleId::FIRST_FREE);
-        terms.map(Wish::Rule).into_iter().chain(rule.map(|it| Wish::Path(it, self.dest)))
+        let next = |rule| match self.prefix.filter(|_| self.may_have_substitute) {
+            Some(prefix) => Wish::Substitute(rule, prefix),
+            None => Wish::Path(rule, self.dest),
+        };
+        terms.map(Wish::Rule).into_iter().chain(rule.map(next)).collect()
+    }
+
+    /// Takes up the rule's choice of node, once that has been made.
+    fn follow_substitute(&mut self, rules: &Rules) {
+        let rule = self.sender.and_then(|(_, it)| rules.id(it.terms)).filter(|_| self.may_have_substitute);
+        if let Some(chosen) = rule.zip(self.prefix).and_then(|(rule, it)| rules.substitute(rule, it)) {
+            (self.dest, self.may_have_substitute) = (chosen.node.unwrap_or(self.dest), false);
+        }
     }
 }
 
@@ -58,9 +72,13 @@ pub struct PendingWhy {
 impl PendingWhy {
     /// Says whether every path's trace has come back.
     fn trace(&mut self, cx: &mut Context, now: Time, rules: &mut Rules) -> bool {
+        self.question.follow_substitute(rules);
         let dest = self.question.dest;
         let rule = self.question.sender.map(|(_, it)| rules.id(it.terms));
-        self.question.wishes(rules).for_each(|wish| rules.grant(cx, now, wish));
+        self.question.wishes(rules).into_iter().for_each(|wish| rules.grant(cx, now, wish));
+        if self.question.may_have_substitute {
+            return false;
+        }
         let is_ready = |rule| !matches!(cx.router.table().steering(dest, rule), Steering::Pending);
         let mut is_complete = rule.is_none_or(|it| it.is_some_and(is_ready));
         let vector = cx.router.table().next_hop(dest).map(|_| PathId::VECTOR);
@@ -123,16 +141,14 @@ impl View<'_> {
                 Some((from, self.ruled(&pattern.example([from, to]), None)))
             }),
         };
-        let rule = sender.and_then(|(_, it)| self.rules.id(it.terms));
-        let rule = rule.filter(|&rule| Allowed { table: self.cx.router.table(), rule }.bars(dest));
-        let substitute = rule.zip(prefix).and_then(|(rule, prefix)| self.rules.substitute(rule, prefix));
-        Ok(Question {
-            dest: heaviest.map(|flow| flow.dest).or(substitute).unwrap_or(dest),
-            address,
-            prefix,
-            flows,
-            sender,
-        })
+        let may_have_substitute = heaviest.is_none()
+            && dest != self.cx.config.id
+            && sender.is_some_and(|(_, it)| it.terms.are_binding())
+            && prefix.is_some_and(|it| self.prefixes.directory().servers(it).nth(1).is_some());
+        let dest = heaviest.map_or(dest, |flow| flow.dest);
+        let mut question = Question { dest, address, prefix, flows, sender, may_have_substitute };
+        question.follow_substitute(self.rules);
+        Ok(question)
     }
 
     /// Every node that has a name, this one first.

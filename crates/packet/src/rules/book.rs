@@ -25,10 +25,10 @@ impl Terms {
     }
 }
 
-/// The announcer of a shared prefix for a rule that allows no path to the chosen one.
+/// The node of a shared prefix that a bound rule's packets go to in place of the usual one.
 #[derive(Clone, Debug, Default)]
 pub struct Substitute {
-    /// There is none if the rule allows no path to any.
+    /// There is none if the usual one suits the rule, or if no other does.
     pub node: Option<NodeId>,
     is_used: Arc<AtomicBool>,
 }

@@ -142,7 +142,7 @@ impl Switch {
         }
     }
 
-    /// Gives a packet another of its prefix's nodes, if its rule allows no path to the one that is chosen.
+    /// Gives a packet another of its prefix's nodes, if its rule has a substitute for the usual one.
     #[inline(never)]
     pub(super) fn allowed_server(
         &self,
@@ -153,15 +153,16 @@ impl Switch {
     ) -> Result<Server, Fate> {
         let me = view.table.me();
         if server.node != me
-            && allowed.bars(server.node)
-            && allowed.admits(me)
+            && view.table.rule(allowed.rule).is_some_and(|rule| rule.is_bound() && rule.admits(me))
             && let Some(prefix) = view.prefixes.shared_prefix(address)
         {
             let substitute = view.rules.substitutes.get(&(allowed.rule, prefix));
             let substitute =
                 substitute.ok_or_else(|| self.recorder.wish(now, Wish::Substitute(allowed.rule, prefix)))?;
             substitute.note_use();
-            return Ok(Server { node: substitute.node.unwrap_or(server.node), standby: None, ..server });
+            if let Some(node) = substitute.node {
+                return Ok(Server { node, standby: None, ..server });
+            }
         }
         Ok(Server { standby: server.standby.filter(|&node| !allowed.bars(node)), ..server })
     }

@@ -297,7 +297,7 @@ fn neither_end_may_be_outside_and_between_two_tenants_both_rules_hold() {
 fn an_expired_packet_is_answered_along_its_own_trail() {
     for is_sealed in [false, true] {
         let tunnels = [(1, 2, 10), (2, 3, 10), (3, 4, 10), (4, 6, 10), (1, 5, 1), (4, 5, 1), (3, 5, 1)];
-        let places = Places { eu: [1, 2, 3, 4, 6].into(), metered: [(1, 5)].into(), ..Places::default() };
+        let places = Places { eu: [1, 2, 3, 4, 6].into(), metered: [(1, 5)].into(), ..ways() };
         let mut it = Ruled::new(&tunnels, is_sealed).start(&places);
         let streams = [(Kind::Acme, 2), (Kind::Acme, 3), (Kind::Backup, 3)].map(|(kind, ttl)| {
             let stream = it.stream(kind, 1, 6);
@@ -315,6 +315,9 @@ fn a_shared_prefix_is_served_by_the_nearest_announcer_that_the_rule_allows() {
         let mut it = Ruled::new(&WAYS, false);
         it.networks = [(5, prefix), (3, prefix), (4, prefix)].into();
         let mut it = it.start(&ways());
+        if prefix.ends_with("/32") {
+            assert_eq!(it.why(1, address, Some("10.1.1.1")).id, 3);
+        }
         let stream = it.stream(Kind::Acme, 1, 3);
         it.fleet.network[stream].address = address.parse().unwrap();
         assert_eq!(it.fleet.network.lost(&[stream]), 0);
@@ -332,7 +335,7 @@ fn a_shared_prefix_is_served_by_the_nearest_announcer_that_the_rule_allows() {
 #[test]
 fn a_relay_that_has_given_its_links_other_numbers_sends_no_bound_packet_astray() {
     let tunnels = [(1, 2, 200), (2, 3, 5), (3, 4, 5), (2, 5, 1), (4, 5, 1)];
-    let mut it = Ruled::new(&tunnels, false).start(&Places { eu: [1, 2, 3, 4].into(), ..Places::default() });
+    let mut it = Ruled::new(&tunnels, false).start(&ways());
     let stream = it.stream(Kind::Acme, 1, 4);
     it.fleet.network.lost(&[stream]);
     // The ingress is far away, so its packets keep coming while the numbers of these two tunnels are exchanged.
@@ -407,7 +410,7 @@ fn files_alone_give_rules_and_one_ends_word_meters_a_tunnel_and_the_map_shows_it
     network.start_all();
     let streams = [(Kind::Backup, 1, 5), (Kind::Backup, 4, 1), (Kind::Acme, 4, 1)];
     let streams = streams.map(|(kind, from, to)| it.stream(kind, from, to));
-    assert_eq!(streams.map(|stream| it.delivered(stream)), [1.0; 3]);
+    assert_eq!(it.fleet.network.lost(&streams), 0);
     let Answer::Map(findings) = it.fleet.network.ask(3, Request::Map { local: false, flows: false }) else {
         panic!()
     };

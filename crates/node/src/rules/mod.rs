@@ -3,21 +3,19 @@
 //! The core knows a rule only as a set of nodes and a word on metered tunnels. The [`Rulebook`] tells the forwarding threads
 //! each rule's number, and is always published with the table that obeys it.
 
+mod substitutes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ipnet::IpNet;
 use neap_config::{Config, constraints};
-use neap_core::{Metered, Metric, NodeId, Record, Rule, RuleId, Span, Steering, Time};
-use neap_packet::{Allowed, Choice, Directory, Rulebook, Terms, Wish, is_inside};
+use neap_core::{Metered, NodeId, Record, Rule, RuleId, Time};
+use neap_packet::{Directory, Rulebook, Substitute, Terms, Wish, is_inside};
 
+use self::substitutes::Substitutes;
 use crate::context::Context;
 use crate::restart::Restarts;
-
-/// Substitutes are chosen anew this often, and whenever the table changes.
-const REVIEW_EVERY: Span = Span::secs(1);
-/// A substitute that no packet has needed for this long is forgotten. Connections through an exit may be silent for minutes.
-const UNUSED_FOR: Span = Span::secs(600);
 
 #[derive(Default)]
 pub struct Rules {
@@ -25,10 +23,7 @@ pub struct Rules {
     is_published: bool,
     /// What each node's record said when the core was last given the rules, unless it must be given them again.
     told: Option<BTreeMap<NodeId, Standing>>,
-    /// For each of the book's substitutes, with the time at which it was last needed.
-    choices: BTreeMap<(RuleId, IpNet), (Choice, Time)>,
-    /// The time and the table's version at their last review.
-    reviewed: (Time, u64),
+    substitutes: Substitutes,
     /// For this node's record.
     pub digest: u32,
 }
@@ -78,8 +73,7 @@ impl Rules {
             words.contains(&terms.metered)
                 && tenants.regions.bounds(terms.region).iter().all(|it| lists.contains(it))
         });
-        let ids = BTreeSet::from_iter(self.book.ids.values());
-        self.choices.retain(|(rule, _), _| ids.contains(rule));
+        self.substitutes.keep_rules(&self.book.ids.values().copied().collect());
         (self.book.awaits_policy, self.told, self.is_published) = (awaits_policy, None, false);
         let all = constraints(&cx.config.classes, &tenants.rules());
         self.digest = if all.is_empty() { 0 } else { Config::version_of(&format!("{all:?}")).max(1) };
@@ -95,17 +89,12 @@ impl Rules {
         self.book.id(terms)
     }
 
-    /// The node that takes a prefix's packets of this rule, if the one that is chosen may not.
-    pub fn substitute(&self, rule: RuleId, prefix: IpNet) -> Option<NodeId> {
-        self.book.substitutes.get(&(rule, prefix))?.node
+    pub fn substitute(&self, rule: RuleId, prefix: IpNet) -> Option<&Substitute> {
+        self.book.substitutes.get(&(rule, prefix))
     }
 
     pub fn deadline(&self) -> Time {
-        if self.is_published { self.next_review() } else { Time(0) }
-    }
-
-    fn next_review(&self) -> Time {
-        if self.choices.is_empty() { Time::NEVER } else { self.reviewed.0 + REVIEW_EVERY }
+        if self.is_published { self.substitutes.deadline() } else { Time(0) }
     }
 
     /// A new rule and a substitute are ready after the next call of [`Self::advance`].
@@ -119,10 +108,7 @@ impl Rules {
             }
             Wish::Rule(_) => {}
             Wish::Path(rule, dest) => cx.router.want_path(now, dest, rule),
-            Wish::Substitute(rule, prefix) => {
-                self.choices.entry((rule, prefix)).or_insert_with(|| (Choice::default(), now));
-                self.reviewed.0 = Time(0);
-            }
+            Wish::Substitute(rule, prefix) => self.substitutes.add(now, rule, prefix),
         }
     }
 
@@ -139,8 +125,8 @@ impl Rules {
             self.grant(cx, now, wish);
         }
         self.tell_core(cx, now);
-        if now >= self.next_review() || self.reviewed.1 != cx.router.table_version() || !self.is_published {
-            self.review_substitutes(cx, now, directory, restarts);
+        if self.substitutes.review(cx, now, (directory, restarts), &mut self.book.substitutes) {
+            self.is_published = false;
         }
         (!std::mem::replace(&mut self.is_published, true)).then(|| Arc::new(self.book.clone()))
     }
@@ -155,46 +141,5 @@ impl Rules {
             let records = cx.router.records().take_while(|_| !self.book.ids.is_empty());
             self.told = Some(records.map(|(node, record)| (node, standing(record))).collect());
         }
-    }
-
-    fn review_substitutes(
-        &mut self,
-        cx: &mut Context,
-        now: Time,
-        directory: &Directory,
-        restarts: &Restarts,
-    ) {
-        let (is_due, substitutes) = (now >= self.next_review(), &mut self.book.substitutes);
-        self.choices.retain(|key, (_, needed)| {
-            if substitutes.get(key).is_some_and(|it| it.take_use()) {
-                *needed = now;
-            }
-            now - *needed < UNUSED_FOR
-        });
-        self.is_published &=
-            substitutes.extract_if(.., |key, _| !self.choices.contains_key(key)).count() == 0;
-        for (&(rule, prefix), (choice, _)) in &mut self.choices {
-            let is_barred = |cx: &Context, node| Allowed { table: cx.router.table(), rule }.bars(node);
-            // The core would forget that it has no path to these, and each would then be tried again.
-            for node in Vec::from_iter(directory.servers(prefix).filter(|&it| is_due && is_barred(cx, it))) {
-                cx.router.want_path(now, node, rule);
-            }
-            let node = loop {
-                let metric = |node| match is_barred(cx, node) {
-                    true => Metric::INFINITE,
-                    false => restarts.nearness(node, cx.router.metric(node)),
-                };
-                let Some(node) = directory.choose(now, prefix, choice, metric) else { break None };
-                if matches!(cx.router.table().steering(node, rule), Steering::Pending) {
-                    cx.router.want_path(now, node, rule);
-                }
-                if !is_barred(cx, node) {
-                    break Some(node);
-                }
-            };
-            self.is_published &= substitutes.get(&(rule, prefix)).is_some_and(|it| it.node == node);
-            substitutes.entry((rule, prefix)).or_default().node = node;
-        }
-        self.reviewed = (if is_due { now } else { self.reviewed.0 }, cx.router.table_version());
     }
 }
