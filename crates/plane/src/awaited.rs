@@ -26,6 +26,8 @@ pub struct Awaited {
     /// be lost, and a packet that took it might find that the only way back is along its trail. After a restart, also
     /// the nodes that so far have only a poor route.
     pub held: BTreeSet<NodeId>,
+    /// Some node is restarting, or has just done so. A path that a rule allows may come back later than the first route.
+    pub paths: bool,
     /// The links on which such a node has just begun a new epoch, if they were a good way to it.
     pub back: BTreeSet<LinkId>,
     /// The epochs that awaited neighbours have just ended, each with its port and the time of its end here.

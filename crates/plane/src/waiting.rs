@@ -33,6 +33,14 @@ pub struct Key {
     node: Option<NodeId>,
     /// A higher priority neither waits behind a lower one nor leaves it room.
     priority: Priority,
+    /// What waits for a path that its rule allows holds up nothing else.
+    terms: Option<neap_packet::Terms>,
+}
+
+impl Key {
+    pub(crate) fn bound_by(self, terms: Option<neap_packet::Terms>) -> Self {
+        Self { terms, ..self }
+    }
 }
 
 #[derive(Default)]
@@ -147,7 +155,7 @@ impl Waiting {
             && let Some(packet) = DataPacket::parse(bytes).ok().filter(|it| it.header.dest != me)
         {
             let flow = (packet.ingress(sender), packet.header.dest, packet.header.flow.hash);
-            return Key { hosts: self.hasher.hash_one(flow), node, priority: packet.header.priority };
+            return Key { hosts: self.hasher.hash_one(flow), node, priority: packet.header.priority, terms: None };
         }
         let inner = match source {
             Source::Host | Source::Own(_) => bytes,
@@ -157,7 +165,7 @@ impl Waiting {
         };
         let flow = IpPacket::parse(inner).ok().map(|inner| inner.five_tuple());
         let flow = flow.map(|flow| (flow.addresses, i32::from(flow.protocol) == libc::IPPROTO_TCP));
-        Key { hosts: self.hasher.hash_one((source == Source::Host, flow)), node, priority }
+        Key { hosts: self.hasher.hash_one((source == Source::Host, flow)), node, priority, terms: None }
     }
 
     /// Takes a packet that is yet to be tried, if it would overtake others. Says whether it did.

@@ -70,6 +70,8 @@ pub struct Restarts {
     /// As [`Awaited::earlier`], each with the time at which it was last seen in use.
     tables: VecDeque<(Time, Arc<Table>)>,
     next_check: Time,
+    /// As [`Awaited::paths`].
+    paths_awaited_until: Time,
 }
 
 impl Restarts {
@@ -308,6 +310,10 @@ impl Restarts {
             }
         }
         awaited.nodes.extend(&awaited.held);
+        if !awaited.held.is_empty() || self.nodes.values().any(|it| it.restarting_until.is_some()) {
+            self.paths_awaited_until = now + RESTART_WAIT;
+        }
+        awaited.paths = now < self.paths_awaited_until;
         awaited.back = back;
         awaited.earlier = self.tables.iter().map(|it| it.1.clone()).collect();
         awaited.ended = self.ended.clone();

@@ -12,7 +12,7 @@ use crate::anycast::Anycast;
 use crate::tenant::Region;
 
 /// All that a packet's class and tenants say about its paths.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Terms {
     pub metered: Metered,
     pub region: Region,

@@ -181,9 +181,11 @@ impl Switch {
         })
     }
 
-    /// The priority that a packet of the host's will have.
-    pub fn priority_of(&mut self, packet: &mut [u8]) -> Option<neap_core::Priority> {
-        Some(self.recorder.identify(&IpPacket::parse(packet).ok()?)?.1.priority())
+    /// The priority that a packet of the host's will have, and its terms if they bind it.
+    pub fn standing_of(&mut self, packet: &mut [u8]) -> Option<(neap_core::Priority, Option<crate::Terms>)> {
+        let packet = IpPacket::parse(packet).ok()?;
+        let whose = self.recorder.identify(&packet)?;
+        Some((whose.1.priority(), Some(self.recorder.terms(&packet, whose)).filter(|it| it.are_binding())))
     }
 
     /// Counts a packet of the host's as lost, because it is dropped here without having been sent.

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 pub type Bounds = BTreeSet<Vec<String>>;
 
 /// Stands for some [`Bounds`], for as long as the daemon runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Region(u32);
 
 impl Region {

@@ -106,8 +106,7 @@ impl Filler<'_> {
     /// Gives the fate of a packet of the host's that has no allowed path. It waits if a restart may bring one back.
     #[cold]
     pub(super) fn disallow(&self, packet: &mut [u8], switch: &mut Switch) -> Fate {
-        let awaited = &self.snapshot.awaited;
-        if awaited.own || !awaited.restarting.is_empty() || !awaited.held.is_empty() {
+        if self.snapshot.awaited.own || self.snapshot.awaited.paths {
             return Fate::Pending;
         }
         switch.count_unsent(self.now, self.snapshot.view(), packet);
@@ -197,11 +196,11 @@ impl Filler<'_> {
     }
 
     fn line_key(&self, source: Source, bytes: &mut [u8], switch: &mut Switch) -> waiting::Key {
-        let way = match source {
-            Source::Host => (self.node_for(bytes, switch), switch.priority_of(bytes).unwrap_or_default()),
-            _ => (None, Priority::Normal),
+        let (node, (priority, terms)) = match source {
+            Source::Host => (self.node_for(bytes, switch), switch.standing_of(bytes).unwrap_or_default()),
+            _ => (None, (Priority::Normal, None)),
         };
-        self.plane.waiting.key(self.snapshot.table.me(), source, bytes, way)
+        self.plane.waiting.key(self.snapshot.table.me(), source, bytes, (node, priority)).bound_by(terms)
     }
 
     fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) -> Packet {

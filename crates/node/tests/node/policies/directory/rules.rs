@@ -361,6 +361,18 @@ fn restarts_at_either_end_lose_no_bound_packet() {
 }
 
 #[test]
+fn packets_that_wait_for_an_allowed_path_hold_up_no_others_between_their_hosts() {
+    let mut it = Ruled::new(&WAYS, false).start(&Places { metered: [(1, 2), (2, 3)].into(), ..ways() });
+    let [free, backup] = [Kind::Free, Kind::Backup].map(|kind| it.stream(kind, 1, 2));
+    it.fleet.network.drain(3, None);
+    assert_eq!([free, free, backup].map(|stream| it.delivered(stream)), [1.0, 1.0, 0.0]);
+    // A lasting drain is no reason to wait.
+    it.run_for(Span::secs(20));
+    let dropped = it.metric(1, r#"neap_rule_dropped_packets_total{class="backup",tenant=""}"#);
+    assert_eq!(dropped, it.fleet.network[backup].sent.len());
+}
+
+#[test]
 fn a_drain_is_unsafe_if_a_rule_allows_no_way_round() {
     let places = Places { eu: [1, 2, 3, 4, 5].into(), ..ways() };
     let mut it = Ruled::new(&WAYS, false).start(&places);
