@@ -50,7 +50,7 @@ pub(crate) struct FlowLabeller {
 
 impl FlowLabeller {
     /// A later fragment has no ports, so it gets the label that its datagram's first one has left in `fragments`.
-    #[inline]
+    #[inline(always)]
     pub fn label(&mut self, fragments: &Fragments, packet: &Dissection<'_>) -> FlowLabel {
         let (hash, more) = (packet.label_hash(), (packet.hash() >> 48) as u16);
         let protocol = match () {

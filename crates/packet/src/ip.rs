@@ -270,6 +270,7 @@ impl<B: Deref<Target = [u8]>> Ip<B> {
         self.0[0] >> 4 == 4
     }
 
+    #[inline(always)]
     fn field<const N: usize>(&self, at: usize) -> [u8; N] {
         *self.0[at..].first_chunk().expect("the header is whole")
     }
@@ -307,11 +308,13 @@ impl<B: Deref<Target = [u8]>> Ip<B> {
     }
 
     /// The TTL or hop limit.
+    #[inline(always)]
     pub fn ttl(&self) -> u8 {
         self.0[if self.is_v4() { 8 } else { 7 }]
     }
 
     /// DSCP and ECN.
+    #[inline(always)]
     pub fn tos(&self) -> u8 {
         if self.is_v4() { self.0[1] } else { self.0[0] << 4 | self.0[1] >> 4 }
     }

@@ -103,7 +103,7 @@ impl Switch {
     }
 
     /// Sends a packet and meters it as its ingress's. Gives its size on the link.
-    #[inline]
+    #[inline(always)]
     fn send(&mut self, now: Time, link: LinkId, packet: &Outgoing<'_>, output: &mut impl Output) -> usize {
         let size = output.send(link, packet);
         let rank = (packet.header.priority, packet.header.options.is_copy());

@@ -155,7 +155,12 @@ impl Waiting {
             && let Some(packet) = DataPacket::parse(bytes).ok().filter(|it| it.header.dest != me)
         {
             let flow = (packet.ingress(sender), packet.header.dest, packet.header.flow.hash);
-            return Key { hosts: self.hasher.hash_one(flow), node, priority: packet.header.priority, terms: None };
+            return Key {
+                hosts: self.hasher.hash_one(flow),
+                node,
+                priority: packet.header.priority,
+                terms: None,
+            };
         }
         let inner = match source {
             Source::Host | Source::Own(_) => bytes,

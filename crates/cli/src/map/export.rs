@@ -150,6 +150,7 @@ fn tunnels(nodes: &BTreeMap<u16, NodeEntry>, all: &[Duplex<'_>]) -> Vec<TunnelEn
             delay_back_ms: (delays[b] != delays[a]).then_some(delays[b]),
             rate_mbit: rates[a],
             rate_back_mbit: (rates[b] != rates[a]).then_some(rates[b]),
+            metered: it.ways.iter().flatten().any(|way| way.metered).then_some(true),
             guessed: seen.map(|_| true),
             seen_mbit: seen,
             loss: given(losses[b]),
@@ -200,10 +201,8 @@ pub fn export(map: &FleetMap) -> Exported {
     for node in &map.nodes {
         let Some(name) = names.remove(&node.id) else { continue };
         let (transit, drained) = (node.never_transit.then_some(false), node.drained.then_some(true));
-        nodes.insert(
-            node.id,
-            NodeEntry { name, site: label(&node.site), transit, drained, ..NodeEntry::default() },
-        );
+        let (site, tags) = (label(&node.site), node.tags.clone());
+        nodes.insert(node.id, NodeEntry { name, site, tags, transit, drained, ..NodeEntry::default() });
     }
     let mut pairs = BTreeMap::<_, [Vec<_>; 2]>::new();
     for tunnel in map.tunnels.iter().filter(|it| !it.down && nodes.contains_key(&it.from_id)) {
@@ -222,6 +221,14 @@ pub fn export(map: &FleetMap) -> Exported {
         ("Unreachable nodes, left out", in_state(NodeState::Unreachable)),
         ("Tunnel directions that are down, left out", map.tunnels.iter().filter(|it| it.down).count()),
         ("Drained tunnels, written as undrained", drained_tunnels),
+        (
+            "Metered tunnels, which flows use as if their classes had no rule",
+            tunnels.iter().filter(|it| it.metered.is_some()).count(),
+        ),
+        (
+            "Tagged nodes, to which no flow is kept, as the tenants' rules are left out",
+            nodes.values().filter(|it| !it.tags.is_empty()).count(),
+        ),
     ];
     let notes: Vec<_> =
         notes.iter().filter(|it| it.1 > 0).map(|(what, count)| format!("{what}: {count}.")).collect();

@@ -46,7 +46,11 @@ fn distance(cx: &Context, now: Time, restarts: &Restarts, node: NodeId, rule: Ru
 }
 
 /// The nearest node that might be chosen, and to which the rule has not yet looked for a path.
-fn untried_rival(table: &Table, rule: RuleId, offers: impl Iterator<Item = (Metric, NodeId)>) -> Option<NodeId> {
+fn untried_rival(
+    table: &Table,
+    rule: RuleId,
+    offers: impl Iterator<Item = (Metric, NodeId)>,
+) -> Option<NodeId> {
     let (untried, known): (Vec<_>, Vec<_>) = offers
         .filter(|it| it.0 < RESTARTING)
         .partition(|it| matches!(table.steering(it.1, rule), Steering::Pending));

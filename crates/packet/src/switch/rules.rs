@@ -93,13 +93,11 @@ impl Switch {
         whose: (Tenancy, ClassId),
     ) -> Result<RuleId, Fate> {
         let terms = self.recorder.terms(packet, whose);
-        view.rules.id(terms).map_or_else(
-            || {
-                let fate = self.recorder.wish(now, Wish::Rule(terms));
-                if terms.are_binding() { Err(fate) } else { Ok(RuleId::default()) }
-            },
-            Ok,
-        )
+        if let Some(rule) = view.rules.id(terms) {
+            return Ok(rule);
+        }
+        let fate = self.recorder.wish(now, Wish::Rule(terms));
+        if terms.are_binding() { Err(fate) } else { Ok(RuleId::default()) }
     }
 
     /// The same for a packet that is not being sent now. One that the tenants refuse has the usual rule.
@@ -115,6 +113,20 @@ impl Switch {
 
     #[inline(always)]
     pub(super) fn paths<'a>(
+        &self,
+        now: Time,
+        table: &'a Table,
+        dest: NodeId,
+        rule: RuleId,
+    ) -> Result<Paths<'a>, Fate> {
+        match rule {
+            RuleId::OVERFLOW => Ok(Paths { detours: table.detours(dest), binding: Rule::AnyPath }),
+            _ => self.own_paths(now, table, dest, rule),
+        }
+    }
+
+    #[inline(never)]
+    fn own_paths<'a>(
         &self,
         now: Time,
         table: &'a Table,

@@ -69,7 +69,7 @@ impl Recorder {
     }
 
     /// Counts a packet that enters the overlay here. Returns its label, and its stamp if it is to be measured.
-    #[inline]
+    #[inline(always)]
     pub fn count_departure(
         &mut self,
         now: Time,

@@ -429,6 +429,9 @@ fn files_alone_give_rules_and_one_ends_word_meters_a_tunnel_and_the_map_shows_it
     let map = findings.map();
     assert!(map.tunnels.iter().filter(|it| it.metered).map(|it| it.from_id).eq([1, 5]));
     assert_eq!(map.nodes[4].tags, ["uk"]);
+    let scenario = neap_cli::map::export(&map).scenario;
+    assert_eq!(scenario.tunnels.iter().filter(|it| it.metered == Some(true)).count(), 1);
+    assert_eq!(scenario.nodes[4].tags, ["uk"]);
 
     it.cut((1, 4));
     it.run_for(Span::secs(3));
