@@ -112,6 +112,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Keys from end to end](keys-from-end-to-end.md): no notices, restarts, and turning sealing on
 - [Tunnels that are found](found-tunnels.md): shortest first, taking turns, and Neap's own doing
 - [Giving packets their rules about paths](rules-at-the-edge.md): names in the header, and shared prefixes
+- [Two nodes behind NAT](two-nodes-behind-nat.md)
 - [The forwarding threads](forwarding.md)
 - [The roofline of a hop](roofline.md): small packets, bundles and fast paced tunnels
 - [Fewer cores for the same packets](fewer-cores.md)

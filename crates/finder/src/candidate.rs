@@ -3,7 +3,7 @@
 use neap_core::{Span, Time};
 
 /// So many measurements in a row must show a gain.
-const SAMPLES: usize = 3;
+pub const SAMPLES: usize = 3;
 /// They are at least this far apart, so that they do not all meet one lucky moment.
 const SAMPLE_GAP: Span = Span::secs(3);
 /// The overlay's path counts as longer only once it has been so for this long. A failure or a drain that ends sooner opens
@@ -11,7 +11,7 @@ const SAMPLE_GAP: Span = Span::secs(3);
 pub const LASTING: Span = Span::secs(300);
 /// A path that is within this of its best has not become longer.
 const NOISE: Span = Span::millis(1);
-/// No path gets a tunnel sooner than this after the start. The fleet has converged by then, and measured most paths.
+/// A path waits this long before it gets a tunnel, as the fleet measures most other paths meanwhile.
 const LEAST_WAIT: Span = Span::secs(30);
 /// A path waits so many times its own delay on top of that. News of a tunnel spreads in two seconds, so it is known before
 /// one is opened that is longer by half the usual `least_gain`.
@@ -23,6 +23,8 @@ const MOST_WAIT: Span = Span::secs(270);
 pub struct Candidate {
     /// How much longer it waits than the first of the paths between the same two sites.
     pub turn: Span,
+    /// What it waits at the start in place of [`LEAST_WAIT`], if that is less. A small fleet is soon measured.
+    pub first_wait: Span,
     /// Half the last round trips, the latest last. A question that got no answer has none.
     samples: Vec<Option<Span>>,
     pub asked: Option<Time>,
@@ -37,14 +39,14 @@ struct Overlay {
     /// Its least delay of late, and when that was last seen.
     least: Span,
     seen: Time,
-    /// When it was first seen, or last came to count as longer.
-    since: Time,
+    /// The end of the least wait since it was first seen, or last came to count as longer.
+    ripe: Time,
     is_present: bool,
 }
 
 impl Candidate {
     pub fn new(turn: Span) -> Self {
-        Self { turn, samples: Vec::new(), asked: None, overlay: None, searches: 0 }
+        Self { turn, first_wait: LEAST_WAIT, samples: Vec::new(), asked: None, overlay: None, searches: 0 }
     }
 
     pub fn note_sample(&mut self, delay: Option<Span>) {
@@ -61,7 +63,10 @@ impl Candidate {
                 Some(Overlay { least: delay.min(it.least), seen: now, is_present: true, ..it })
             }
             (Some(it), Some(_)) if now - it.seen < LASTING => Some(Overlay { is_present: true, ..it }),
-            (_, Some(least)) => Some(Overlay { least, seen: now, since: now, is_present: true }),
+            (known, Some(least)) => {
+                let wait = if known.is_none() { self.first_wait.min(LEAST_WAIT) } else { LEAST_WAIT };
+                Some(Overlay { least, seen: now, ripe: now + wait, is_present: true })
+            }
         };
     }
 
@@ -99,7 +104,7 @@ impl Candidate {
     /// When the path's turn comes, if the last measurement saves enough.
     pub fn due(&self, least_gain: Span) -> Option<Time> {
         let delay = (*self.samples.last()?).filter(|&it| self.saves(it, least_gain))?;
-        Some(self.overlay?.since + LEAST_WAIT + (delay * WAIT_PER_DELAY).min(MOST_WAIT) + self.turn)
+        Some(self.overlay?.ripe + (delay * WAIT_PER_DELAY).min(MOST_WAIT) + self.turn)
     }
 
     /// Whether more measurements are all that may soon stand between the path and its tunnel.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use neap_core::{LinkId, Meter, NodeId, Router, Span, Time};
 
-use crate::candidate::{Candidate, LASTING};
+use crate::candidate::{Candidate, LASTING, SAMPLES};
 use crate::frame::{FRAME_BYTES, Frame, Wish};
 use crate::paths::{Tunnels, mean};
 use crate::tunnel::{Need, Tunnel};
@@ -17,6 +17,8 @@ const SETTLED_GAP: Span = Span::secs(1);
 /// relay gets, even if it is the only one that can be called.
 const ROUND_PER_RELAY: Span = Span::millis(500);
 const LEAST_ROUND: Span = Span::secs(30);
+/// A fleet that has just started is in the map within this time.
+const CONVERGED_WITHIN: Span = Span::secs(6);
 const ANSWER_WITHIN: Span = Span::secs(3);
 /// How often the map is searched, apart from just before a tunnel is opened.
 const SEARCH_EVERY: Span = Span::secs(15);
@@ -144,6 +146,7 @@ impl Finder {
         let mut sizes = BTreeMap::<_, usize>::new();
         relays.iter().filter(|it| !it.site.is_empty()).for_each(|it| *sizes.entry(it.site).or_default() += 1);
         let size = |relay: &Relay| sizes.get(relay.site).copied().unwrap_or(1);
+        let measured_within = CONVERGED_WITHIN + HURRIED_GAP * (SAMPLES * relays.len()) as u64;
         let mut known = std::mem::take(&mut self.candidates);
         // What was measured only to give advice would have all its tunnels opened at once.
         if std::mem::replace(&mut self.rules, rules) != rules {
@@ -153,13 +156,14 @@ impl Finder {
         let me = relays.iter().find(|it| it.id == self.me);
         for (me, far) in relays.iter().filter_map(|far| Some((me?, far))) {
             let is_apart = far.id != me.id && (far.site != me.site || me.site.is_empty());
-            if is_apart && (me.is_callable || far.is_callable) && !is_neighbour(far.id) {
+            if is_apart && !is_neighbour(far.id) {
                 self.partners.insert(far.id);
-                // Where either could call, each has half of the work.
-                if far.is_callable && (!me.is_callable || (me.id < far.id) == ((me.id.0 ^ far.id.0) & 1 == 0))
-                {
+                // Where either could call, or neither, each has half of the work.
+                let has_the_lot = (me.id < far.id) == ((me.id.0 ^ far.id.0) & 1 == 0);
+                if if me.is_callable == far.is_callable { has_the_lot } else { far.is_callable } {
                     let mut candidate = known.remove(&far.id).unwrap_or_else(|| Candidate::new(Span::ZERO));
                     candidate.turn = turn(lot(me.id, far.id), size(me) * size(far));
+                    candidate.first_wait = measured_within;
                     self.candidates.insert(far.id, candidate);
                 }
             }
@@ -183,6 +187,17 @@ impl Finder {
 
     fn is_measuring(&self, now: Time) -> bool {
         !self.candidates.is_empty() && (self.rules.is_some() || now < self.advises_until)
+    }
+
+    /// Whether the node takes part now, if only as others measure the paths to it.
+    pub fn is_active(&self, now: Time) -> bool {
+        !self.tunnels.is_empty()
+            || !self.partners.is_empty() && (self.rules.is_some() || now < self.advises_until)
+    }
+
+    /// Whether the node answers that one's questions.
+    pub fn deals_with(&self, far: NodeId) -> bool {
+        self.partners.contains(&far) || self.tunnels.contains_key(&far)
     }
 
     pub fn least_gain(&self) -> Span {
@@ -260,9 +275,7 @@ impl Finder {
         datagram: &[u8],
     ) -> Option<[u8; FRAME_BYTES]> {
         match Frame::decode(datagram)? {
-            Frame::Question { .. } if !self.partners.contains(&far) && !self.tunnels.contains_key(&far) => {
-                None
-            }
+            Frame::Question { .. } if !self.deals_with(far) => None,
             Frame::Question { serial, wish } => {
                 self.grant(now, router, far, wish);
                 Some(Frame::Answer { serial, has_tunnel: self.tunnels.contains_key(&far) }.encode())

@@ -142,3 +142,10 @@ pub enum Asker {
     Client(ClientId),
     Node(ErrandId),
 }
+
+impl Asker {
+    /// The other node, if one asks.
+    pub(crate) fn node(self) -> Option<neap_core::NodeId> {
+        if let Self::Node(id) = self { Some(id.node) } else { None }
+    }
+}

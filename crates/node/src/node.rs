@@ -15,7 +15,7 @@ use neap_tunnel::VisitMessage;
 use crate::answers::{CensusClients, Errands, Test, View, Whys, tell};
 use crate::context::Context;
 use crate::drain::{Drains, Wish};
-use crate::finding::Finding;
+use crate::finding::{Finding, seen_at};
 use crate::host::HostView;
 use crate::interface::{Asker, ClientId, HistoryQuery, HistoryQuestion, Input, Now, Output, Start};
 use crate::key_work::Done;
@@ -743,6 +743,12 @@ impl Node {
                 advice.map_or_else(Answer::refused, Answer::Advice)
             }
             Errand::Constraints => Answer::Constraints(self.view().constraints()),
+            Errand::SeenAt => Answer::SeenAt(asker.node().and_then(|it| seen_at(&self.cx, &self.peers, it))),
+            Errand::Meet { address, time } => Answer::SeenAt(
+                asker
+                    .node()
+                    .and_then(|far| self.finding.meet(&mut self.cx, now, &self.peers, far, (address, time))),
+            ),
             Errand::Known => Answer::Known(self.view().known_ids()),
             Errand::Suspects => Answer::Suspects(self.view().suspects()),
             Errand::Turn { drain, seconds } => {

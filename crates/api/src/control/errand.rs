@@ -1,7 +1,7 @@
 //! What one daemon can be asked to do for another's client. `neap history`, `drain` and `measure` are made of these.
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -67,6 +67,11 @@ pub enum Errand {
     /// Answered with an [`Advice`](super::found::Advice). With `measure`, a node that finds no tunnels by itself measures its
     /// direct paths for the next ten minutes.
     Advice { measure: bool },
+    /// Answered with the address at which the node has the asker as its neighbour, or with `null`.
+    SeenAt,
+    /// Proposes that the two call each other at this time, in wrapping microseconds of their virtual clocks. Each is seen at an
+    /// address: this is the asker's, and the answer is the other's, or `null`.
+    Meet { address: SocketAddr, time: u32 },
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
     Turn { drain: String, seconds: u8 },
 }

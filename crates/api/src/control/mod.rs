@@ -486,6 +486,7 @@ pub enum Answer {
     Underlay(errand::Underlay),
     Wrapped(Vec<errand::Wrapped>),
     Turn(String),
+    SeenAt(Option<std::net::SocketAddr>),
     Policy(Option<policy::Packed>),
     PolicyStatus(Option<policy::PolicyStatus>),
     /// Another node's answer to an errand.

@@ -1,5 +1,8 @@
 //! Fleets with `[discover]`.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use neap_api::control::errand::Errand;
 use neap_api::control::found::Advice;
 use neap_api::control::{Answer, PeerState, Request};
@@ -7,6 +10,7 @@ use neap_core::Span;
 
 use super::Fleet;
 use crate::answers::map;
+use crate::network::HostClock;
 
 const DISCOVER: &str = "[discover]\n";
 
@@ -83,6 +87,63 @@ fn a_node_that_nobody_can_call_finds_tunnels_and_gets_them_back_after_losing_its
         fleet.network.run_for(Span::secs(65));
         assert_eq!(fleet.found(2), ["node3"]);
     }
+}
+
+/// The wire cannot be a NAT, so this checks what one needs: the two first calls cross on a path of 2 ms.
+#[test]
+fn two_nodes_without_endpoints_call_each_other_at_once_and_are_soon_direct_without_loss() {
+    let mut fleet = Fleet::star(3, DISCOVER);
+    let calls = [(2, 3), (3, 2)].map(|(from, to)| {
+        let calls = Rc::new(Cell::new(0));
+        fleet.hide(from);
+        fleet.network.wire(from, to).delay = Span::millis(2);
+        fleet.network.wire(from, to).alter({
+            let calls = calls.clone();
+            move |_| calls.set(calls.get() + 1)
+        });
+        calls
+    });
+    fleet.start_up(3);
+    fleet.network.crash(3);
+    fleet.network[3].clock = HostClock { ahead_us: 987_654_321, fast_ppm: 80 };
+    fleet.network.start(3);
+    fleet.network.converge();
+    let streams = [fleet.network.stream(2, 3, 100), fleet.network.stream(3, 2, 100)];
+    let began = fleet.network.now;
+    while calls.iter().all(|it| it.get() == 0) {
+        assert!(fleet.network.now - began < Span::secs(20), "neither has called");
+        fleet.network.run_for(Span(500));
+    }
+    fleet.network.run_for(Span::millis(1));
+    assert!(calls.iter().all(|it| it.get() > 0));
+    fleet.network.run_for(began + Span::secs(30) - fleet.network.now);
+    for stream in streams {
+        assert_eq!(fleet.network[stream].arrived.last_key_value().unwrap().1.relays, 0);
+    }
+    fleet.network.restart(3);
+    fleet.network.run_for(Span::secs(5));
+    assert_eq!((fleet.found(2), fleet.network.lost(&streams)), (vec!["node3".into()], 0));
+}
+
+#[test]
+fn where_their_calls_do_not_arrive_they_keep_the_relay_and_let_the_nats_forget() {
+    let (mut fleet, calls) = (Fleet::star(3, DISCOVER), Rc::new(Cell::new(0)));
+    for (from, to) in [(2, 3), (3, 2)] {
+        fleet.hide(from);
+        let calls = calls.clone();
+        fleet.network.wire(from, to).drop_if(move |_| calls.replace(calls.get() + 1) < u32::MAX);
+    }
+    fleet.start_up(3);
+    let stream = fleet.network.stream(2, 3, 100);
+    for _ in 0..8 {
+        fleet.network.run_for(Span::secs(30));
+        assert!(calls.get() <= 2, "only one meeting fits that time");
+        calls.set(0);
+    }
+    assert_eq!((fleet.found(2).len(), fleet.network.lost(&[stream])), (0, 0));
+    [(2, 3), (3, 2)].into_iter().for_each(|(from, to)| fleet.network.wire(from, to).drop_if(|_| false));
+    fleet.network.run_for(Span::secs(100));
+    assert_eq!(fleet.found(2), ["node3"]);
 }
 
 #[test]

@@ -3,16 +3,21 @@
 //! A found tunnel takes its keys and its endpoint from the directory like any other. So it follows a new key, and ends at
 //! once when its far end is revoked or removed.
 
+mod meetings;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 use neap_api::control::found::{Advice, DirectPath, FoundStatus, FoundTunnel};
 use neap_api::text::Plain;
-use neap_config::{Config, MAIN_TABLE, MAX_PEERS, PeerConfig};
+use neap_config::{Config, MAIN_TABLE, MAX_PEERS, PeerConfig, PeerKind};
 use neap_core::{LinkId, NodeId, Span, Time};
 use neap_finder::{Action, Finder, Relay, Rules};
 use neap_packet::is_default;
-use neap_packet::path::{LISTENING, Path};
+use neap_packet::path::{LISTENING, Path, mapped};
 
+use self::meetings::Meetings;
+pub use self::meetings::seen_at;
 use crate::context::Context;
 use crate::peers::{Overlay, Peers};
 use crate::policy::{Heard, Resolver, Visits};
@@ -25,6 +30,9 @@ pub struct Finding {
     /// It is made when it is first needed.
     finder: Option<Finder>,
     resolver: Resolver,
+    meetings: Meetings,
+    /// The far end of a tunnel has been met at a new address.
+    has_moved: bool,
     totals: FoundStatus,
 }
 
@@ -66,6 +74,14 @@ fn peer(config: &Config, far: NodeId) -> Option<PeerConfig> {
     (!config.peers.iter().any(is_same)).then_some(PeerConfig { metered, ..peer })
 }
 
+/// Whether neither this node nor that one has an endpoint.
+fn must_meet(config: &Config, far: NodeId) -> bool {
+    let is_hidden = |node| {
+        config.directory().and_then(|it| it.places.get(node)).is_some_and(|it| it.door.endpoint.is_none())
+    };
+    is_hidden(&config.id) && is_hidden(&far)
+}
+
 fn rules(config: &Config) -> Option<Rules> {
     let rules = config.policy.as_ref()?.discover?;
     Some(Rules { most: rules.most.min(MAX_PEERS.saturating_sub(config.peers.len())), ..rules })
@@ -101,7 +117,13 @@ impl Finding {
     /// The peers that the found tunnels need.
     pub fn peers(&self, config: &Config) -> BTreeMap<NodeId, PeerConfig> {
         let tunnels = self.finder.iter().flat_map(Finder::tunnels);
-        tunnels.filter_map(|far| Some((far, peer(config, far)?))).collect()
+        let mut peers = BTreeMap::from_iter(tunnels.filter_map(|far| Some((far, peer(config, far)?))));
+        for (&far, peer) in peers.iter_mut().filter(|it| must_meet(config, *it.0)) {
+            if let PeerKind::Encrypted { endpoint, .. } = &mut peer.kind {
+                *endpoint = self.meetings.endpoint(far);
+            }
+        }
+        peers
     }
 
     /// Tells the finder of those peers' links.
@@ -112,7 +134,24 @@ impl Finding {
     }
 
     pub fn deadline(&self) -> Time {
-        self.finder.as_ref().map_or(Time::NEVER, Finder::deadline).min(self.resolver.deadline())
+        let finder = self.finder.as_ref().map_or(Time::NEVER, Finder::deadline);
+        finder.min(self.resolver.deadline()).min(self.meetings.deadline())
+    }
+
+    /// Takes [`Errand::Meet`](neap_api::control::errand::Errand::Meet).
+    pub fn meet(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        peers: &Peers,
+        far: NodeId,
+        proposal: (SocketAddr, u32),
+    ) -> Option<SocketAddr> {
+        if !must_meet(&cx.config, far) || !self.finder(now, &cx.config).deals_with(far) {
+            return None;
+        }
+        self.meetings.look_for_own_address(cx, now, peers);
+        self.meetings.agree(cx, now, far, proposal)
     }
 
     /// Takes what a visit has brought for the finder.
@@ -136,6 +175,9 @@ impl Finding {
             return;
         }
         self.totals.answers += u64::from(heard.frame.is_none());
+        let address = SocketAddr::new(heard.path.remote.ip().to_canonical(), heard.path.remote.port());
+        let has_moved = must_meet(&cx.config, far) && self.meetings.note_met(far, address);
+        self.has_moved |= has_moved && self.finder.iter().flat_map(Finder::tunnels).any(|it| it == far);
         let finder = self.finder(now, &cx.config);
         let reply = match &heard.frame {
             Some(frame) => finder.receive(now, &mut cx.router, far, frame),
@@ -154,8 +196,11 @@ impl Finding {
         visits: &mut Visits,
     ) -> bool {
         let Some(finder) = &mut self.finder else { return false };
-        let (mut calls, mut has_changed) = (Vec::new(), false);
+        let (mut calls, mut has_changed) = (Vec::new(), std::mem::take(&mut self.has_moved));
         let is_due = now >= finder.deadline();
+        if is_due && finder.is_active(now) && must_meet(&cx.config, cx.config.id) {
+            self.meetings.look_for_own_address(cx, now, peers);
+        }
         for (far, link) in is_due.then(|| peers.found()).into_iter().flatten() {
             if peers
                 .get(link)
@@ -180,6 +225,9 @@ impl Finding {
                     // A node behind NAT can be called only where its tunnel is.
                     let link = peers.found().find(|it| it.0 == far).map(|it| it.1).filter(|&it| cx.is_up(it));
                     let path = link.and_then(|link| peers.get(link).dialer()?.locator.path());
+                    if path.is_none() && must_meet(&cx.config, far) {
+                        self.meetings.propose(cx, now, far);
+                    }
                     for key in kind.keys() {
                         match path {
                             Some(path) => calls.push((key, path)),
@@ -196,6 +244,10 @@ impl Finding {
                     (self.totals.closed, has_changed) = (self.totals.closed + 1, true);
                 }
             }
+        }
+        for (far, address) in self.meetings.poll(cx, now) {
+            let keys = peer(&cx.config, far).into_iter().flat_map(|it| it.kind.keys());
+            calls.extend(keys.map(|key| (key, Path::to(mapped(address), LISTENING))));
         }
         // Any of a name's addresses may be dead, so they are called together.
         let mut named = Vec::new();
