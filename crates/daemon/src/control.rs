@@ -213,12 +213,19 @@ impl ControlThread {
         }
         self.node.advance(now);
         self.io.relay.renew(now.time, self.node.grace(now.time));
-        self.carry_out_all();
+        let mut key_work = Vec::new();
+        while let Some(output) = self.node.poll_output(sys::now()) {
+            match output {
+                Output::KeyWork(work) => key_work.push(work),
+                output => self.carry_out(output),
+            }
+        }
         self.io.plane.stand_in.end_turn(now.time, self.node.needs_stand_in(now.time));
         self.io.relay.follow();
         if let Some(log) = &mut self.io.change_log {
             log.flush();
         }
+        self.key_workers.do_or_add(key_work, &self.io.inbox);
         Ok(())
     }
 

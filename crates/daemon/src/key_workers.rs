@@ -16,6 +16,9 @@ const BACKLOG_PER_THREAD: usize = 16;
 /// The control thread could not take the results of more.
 const MOST_THREADS: usize = 8;
 
+/// So many pieces take about a millisecond.
+const FEW: usize = 4;
+
 /// The node bounds the work that it has out, and with that the queue.
 #[derive(Default)]
 pub struct KeyWorkers {
@@ -35,6 +38,14 @@ impl KeyWorkers {
     pub fn add(&self, work: KeyWork) {
         self.queue.lock().push_back(work);
         self.wake.notify_one();
+    }
+
+    /// Does a few pieces on the caller's thread. To wake a worker, and to be woken by it, would cost as much again.
+    pub fn do_or_add(&self, pieces: Vec<KeyWork>, inbox: &Inbox) {
+        let is_little = pieces.len() <= FEW;
+        for work in pieces {
+            if is_little { inbox.key_work_done(work.run()) } else { self.add(work) }
+        }
     }
 
     /// Does one piece of work, if there is any. Gives the number of those that were waiting behind it.

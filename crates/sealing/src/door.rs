@@ -7,6 +7,7 @@ use std::sync::Arc;
 use neap_cipher::Wiped;
 use neap_core::NodeId;
 use parking_lot::Mutex;
+use x25519_dalek::SharedSecret;
 
 use crate::desk::News;
 use crate::keys::Refused;
@@ -17,6 +18,8 @@ use crate::trust::{OwnKey, PublicKey, Trust};
 pub(crate) struct Pairing {
     pub ours: Arc<OwnKey>,
     pub theirs: PublicKey,
+    /// What the two agree on. It goes into the MACs' keys, and into every handshake.
+    pub shared: SharedSecret,
     pub macs: Wiped<Macs>,
 }
 
@@ -54,9 +57,10 @@ fn combinations(node: NodeId, trust: &impl Trust) -> impl Iterator<Item = (&Arc<
 impl Door {
     /// Takes a key exchange for each pairing. Gives nothing if either node lacks a key.
     pub fn new(me: NodeId, node: NodeId, trust: &impl Trust) -> Option<Self> {
-        let pair = |(ours, theirs): (&Arc<OwnKey>, _)| {
-            let macs = Wiped::new(Macs::new((me, ours), (node, theirs)));
-            Arc::new(Pairing { ours: ours.clone(), theirs, macs })
+        let pair = |(ours, theirs): (&Arc<OwnKey>, PublicKey)| {
+            let shared = ours.secret.diffie_hellman(&theirs.into());
+            let macs = Wiped::new(Macs::new(me, node, &shared));
+            Arc::new(Pairing { ours: ours.clone(), theirs, shared, macs })
         };
         let pairings = Vec::from_iter(combinations(node, trust).map(pair));
         (!pairings.is_empty()).then(|| Self { pairings, mail: Mutex::default() })

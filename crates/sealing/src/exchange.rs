@@ -74,6 +74,7 @@ impl Exchange {
                 life: Span::ZERO,
                 hint_rest: Span::ZERO,
                 wall_us: 0,
+                lateness: Span::ZERO,
                 outgoing,
                 handshakes: 0,
             },
@@ -122,6 +123,12 @@ impl Exchange {
     pub fn set_needs(&mut self, needs: Needs) {
         self.is_published &= needs == self.keyring.needs;
         self.keyring.needs = needs;
+    }
+
+    /// Says how much longer than usual anything may take, as the host is short of processor time. Calls are repeated so much
+    /// later, since repeats would only add to the work that their answers wait behind.
+    pub fn set_lateness(&mut self, lateness: Span) {
+        self.shared.lateness = lateness;
     }
 
     /// Takes the run that a node's record names. Nothing vouches for that, so the session in use goes on meanwhile.
@@ -235,9 +242,10 @@ impl Exchange {
     }
 
     /// When the next turn is needed, unless `wake` is called or work comes back before. It may lie in the past.
+    ///
+    /// Turns must also come several times a second, as they do for a node's hellos. Flags are lowered in those.
     pub fn deadline(&self) -> Time {
-        let due = self.agenda.first().filter(|_| self.at_work < MOST_AT_WORK).map(|it| it.0);
-        due.into_iter().chain(self.raised.front().map(|it| it.0)).min().unwrap_or(Time::NEVER)
+        self.agenda.first().filter(|_| self.at_work < MOST_AT_WORK).map_or(Time::NEVER, |it| it.0)
     }
 
     /// The keyring, if it has changed.

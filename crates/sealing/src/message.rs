@@ -4,9 +4,9 @@ use neap_cipher::TAG;
 use neap_core::NodeId;
 use ring::hkdf::{HKDF_SHA256, Salt};
 use ring::hmac;
+use x25519_dalek::SharedSecret;
 
 use crate::keys::{SessionId, Trailer};
-use crate::trust::{OwnKey, PublicKey};
 
 const CONFIRMATION: u8 = 3;
 const HEAD: usize = 18;
@@ -103,9 +103,7 @@ pub(crate) struct Macs {
 }
 
 impl Macs {
-    /// Takes one key exchange.
-    pub fn new((me, ours): (NodeId, &OwnKey), (node, theirs): (NodeId, PublicKey)) -> Self {
-        let shared = ours.secret.diffie_hellman(&theirs.into());
+    pub fn new(me: NodeId, node: NodeId, shared: &SharedSecret) -> Self {
         let secret = Salt::new(HKDF_SHA256, b"Neap end to end 1 MAC").extract(shared.as_bytes());
         let key = |from: NodeId, to: NodeId| {
             let info = [&from.0.to_be_bytes()[..], &to.0.to_be_bytes()];

@@ -21,8 +21,13 @@ use crate::trust::PublicKey;
 const PROTOCOL: &str = "Noise_IK_25519_ChaChaPoly_SHA256";
 const PROLOGUE: &[u8] = b"Neap end to end 1";
 
-/// The library's own X25519 would leave private keys in freed memory. This one wipes them.
-struct X25519(StaticSecret, PublicKey);
+/// The library's own X25519 would leave private keys in freed memory. This one wipes them. It also takes from the pairing what
+/// follows from the static keys alone, which is a quarter of a handshake's work.
+struct X25519 {
+    secret: StaticSecret,
+    public: PublicKey,
+    pairing: Arc<Pairing>,
+}
 
 impl Dh for X25519 {
     fn name(&self) -> &'static str {
@@ -37,32 +42,38 @@ impl Dh for X25519 {
         32
     }
 
-    fn set(&mut self, secret: &[u8]) {
-        self.0 = <[u8; 32]>::try_from(secret).expect("the library keeps to `priv_len`").into();
-        self.1 = x25519_dalek::PublicKey::from(&self.0).to_bytes();
+    /// The library sets only the static key, and generates the other.
+    fn set(&mut self, _: &[u8]) {
+        (self.secret, self.public) = (self.pairing.ours.secret.clone(), self.pairing.ours.public);
     }
 
     fn generate(&mut self, random: &mut dyn Random) -> Result<(), snow::Error> {
         let mut secret = Secret::default();
-        random.try_fill_bytes(&mut *secret).map(|()| self.set(&*secret))
+        random.try_fill_bytes(&mut *secret)?;
+        self.secret = (*secret).into();
+        self.public = x25519_dalek::PublicKey::from(&self.secret).to_bytes();
+        Ok(())
     }
 
     fn pubkey(&self) -> &[u8] {
-        &self.1
+        &self.public
     }
 
     fn privkey(&self) -> &[u8] {
-        self.0.as_bytes()
+        self.secret.as_bytes()
     }
 
     fn dh(&self, public: &[u8], out: &mut [u8]) -> Result<(), snow::Error> {
-        let shared = self.0.diffie_hellman(&(*public.first_chunk().ok_or(snow::Error::Dh)?).into());
+        let theirs = *public.first_chunk().ok_or(snow::Error::Dh)?;
+        let fresh = ([self.public, theirs] != self.pairing.keys())
+            .then(|| self.secret.diffie_hellman(&theirs.into()));
+        let shared = fresh.as_ref().unwrap_or(&self.pairing.shared);
         out[..32].copy_from_slice(shared.as_bytes());
         shared.was_contributory().then_some(()).ok_or(snow::Error::Dh)
     }
 }
 
-struct Primitives;
+struct Primitives(Arc<Pairing>);
 
 impl CryptoResolver for Primitives {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
@@ -70,7 +81,7 @@ impl CryptoResolver for Primitives {
     }
 
     fn resolve_dh(&self, _: &DHChoice) -> Option<Box<dyn Dh>> {
-        Some(Box::new(X25519([0; 32].into(), [0; 32])))
+        Some(Box::new(X25519 { secret: [0; 32].into(), public: [0; 32], pairing: self.0.clone() }))
     }
 
     fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
@@ -110,7 +121,7 @@ impl Noise {
         let [caller, callee] = if first == Kind::Call { [me, node] } else { [node, me] };
         let prologue =
             [PROLOGUE, &caller.0.to_be_bytes(), &callee.0.to_be_bytes(), &stamp.to_be_bytes()].concat();
-        let builder = Builder::with_resolver(PROTOCOL.parse().ok()?, Box::new(Primitives));
+        let builder = Builder::with_resolver(PROTOCOL.parse().ok()?, Box::new(Primitives(pairing.clone())));
         let builder =
             builder.prologue(&prologue).ok()?.local_private_key(pairing.ours.secret.as_bytes()).ok()?;
         let state = match first {

@@ -56,6 +56,8 @@ pub(crate) struct Shared {
     pub life: Span,
     pub hint_rest: Span,
     pub wall_us: u64,
+    /// How much longer than usual anything may take on this host.
+    pub lateness: Span,
     pub outgoing: Vec<Outgoing>,
     pub handshakes: u64,
 }
@@ -194,7 +196,8 @@ impl Peer {
                 message.attempt = call.attempts;
                 self.send(&noise.pairing, message, shared);
             }
-            call.next_attempt = now + ((round_trip + SLACK) * (1 << call.attempts.min(4))).min(LONGEST_WAIT);
+            let wait = ((round_trip + SLACK) * (1 << call.attempts.min(4))).min(LONGEST_WAIT);
+            call.next_attempt = now + wait + shared.lateness;
             call.attempts += 1;
             if call.attempts > UNANSWERED_AFTER {
                 self.unanswered_until = now + UNANSWERED_FOR;

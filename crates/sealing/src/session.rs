@@ -40,11 +40,11 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// `life` is the time within which keys that are in use are to be replaced. The caller begins that after a half to five
-    /// eighths of it, so sessions that began together drift apart. The callee takes over after three quarters.
+    /// `life` is the time within which keys that are in use are to be replaced. The caller begins that after a half to seven
+    /// eighths of it, so sessions that began together are not renewed together. The callee takes over after fifteen sixteenths.
     pub fn new(agreed: Agreed, is_caller: bool, born: Time, life: Span) -> Self {
         let Agreed { pairing, sealing, opening, run } = agreed;
-        let part = if is_caller { 512 + u64::from(opening.session ^ sealing.session) % 128 } else { 768 };
+        let part = if is_caller { 512 + u64::from(opening.session ^ sealing.session) % 384 } else { 960 };
         Self {
             keys: pairing.keys(),
             opening: opening.into(),

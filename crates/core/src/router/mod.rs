@@ -164,6 +164,11 @@ impl Router {
         self.grace.at(now)
     }
 
+    /// The same if the host is short of processor time, by more evidence than a start or one stall. Otherwise it is zero.
+    pub fn lateness(&self, now: Time) -> Span {
+        if self.grace.is_late(now) { self.grace.at(now) } else { Span::ZERO }
+    }
+
     fn asked_grace(&self, now: Time) -> Asked {
         self.grace.asked(now, self.links_in_use)
     }

@@ -120,7 +120,7 @@ impl Router {
                 is_neighbour_late: epoch.is_some_and(|it| Grace::shows_lateness(it.liveness.asked.grace)),
             })
         });
-        self.gate.may_open(now, if self.grace.is_late(now) { self.grace.at(now) } else { Span::ZERO }, links)
+        self.gate.may_open(now, self.lateness(now), links)
     }
 
     pub(super) fn notice_stall(&mut self, now: Time) {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use neap_api::control::sealing::{SealingCounters, SealingStatus, Session};
 use neap_core::{LinkId, NodeId, Priority, Span, Time};
-use neap_packet::{Directory, RateLimit, STALE_AFTER};
+use neap_packet::{Directory, STALE_AFTER};
 use neap_sealing::{Bequest, Done, Exchange, Keyring, Letter, Need, Outgoing, Summary, Trust};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,9 @@ use crate::key_work::{KeyWork, Work};
 /// From this attempt on, a handshake's messages also take as many other paths as its number, up to the most.
 const BYPASS_FROM: u8 = 2;
 const MOST_BYPASSES: u8 = 6;
+/// Each bypass takes a search of the map. They come this far apart, after a burst of those that fit the longer time.
+const SEARCH_GAP: Span = Span::millis(5);
+const SEARCHES_AT_ONCE: Span = Span::millis(250);
 /// A node that gets over so many packets in this time has keys made ready for its standbys.
 const BUSY: u64 = 100;
 const COUNT_EVERY: Span = Span::secs(2);
@@ -46,8 +49,8 @@ pub struct Sealing {
     seed: u64,
     /// The messages whose node has no route yet, each with the time at which it is given up.
     unrouted: VecDeque<(Time, Outgoing)>,
-    /// Each bypass takes a search of the map, and an overload makes all handshakes late at once.
-    searches: RateLimit,
+    /// Until when the searches for bypasses have used up their allowance.
+    searched_until: Time,
     next_count: Time,
     was_cut_off: bool,
 }
@@ -58,11 +61,16 @@ fn paths(
     now: Time,
     dest: NodeId,
     attempt: u8,
-    searches: &mut RateLimit,
+    searched_until: &mut Time,
 ) -> BTreeSet<Vec<LinkId>> {
     let detour = cx.router.table().detours(dest).map(|it| it.path(it.newborn(Priority::High)).1.to_vec());
     let wanted = if attempt < BYPASS_FROM { 0 } else { attempt.min(MOST_BYPASSES) };
-    let count = (0..wanted).take_while(|_| searches.allow(now)).count();
+    let mut count = 0;
+    while count < usize::from(wanted) && *searched_until - now < SEARCHES_AT_ONCE {
+        // An overload makes all handshakes late at once, and no other path mends that.
+        *searched_until = now.max(*searched_until) + SEARCH_GAP + cx.router.lateness(now);
+        count += 1;
+    }
     let bypasses = if count > 0 { cx.router.bypasses(now, dest, count) } else { Vec::new() };
     bypasses.into_iter().chain(detour).chain([Vec::new()]).collect()
 }
@@ -79,7 +87,7 @@ impl Sealing {
             unrouted: VecDeque::new(),
             next_count: now,
             was_cut_off: false,
-            searches: RateLimit::new(50, Span::millis(5)),
+            searched_until: now,
         };
         let is_restart = handover.is_some();
         let SealingHandover { strict_from_us, sessions } = handover.unwrap_or_default();
@@ -164,6 +172,7 @@ impl Sealing {
         }
         let round_trip = |node| Span(2 * u64::from(cx.router.metric(node).without_last_resorts().0.0));
         let wall_us = cx.wall.as_microsecond().try_into().unwrap_or(0);
+        exchange.set_lateness(cx.router.lateness(now));
         for work in exchange.advance((now, wall_us), &self.keys, round_trip) {
             cx.out.push(Output::KeyWork(KeyWork(Work::Sealing(work))));
         }
@@ -188,7 +197,7 @@ impl Sealing {
             // In a restart, a message waits for a good route as packets do.
             let is_routed = cx.routed.contains(&dest) && !awaited.held.contains(&dest);
             if is_routed {
-                let paths = paths(cx, now, dest, attempt, &mut self.searches);
+                let paths = paths(cx, now, dest, attempt, &mut self.searched_until);
                 letters.extend(paths.into_iter().map(|links| Letter { dest, links, bytes: bytes.clone() }));
             }
             !is_routed && now < until

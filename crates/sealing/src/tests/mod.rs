@@ -93,6 +93,32 @@ fn keys_in_use_are_replaced_without_a_wait_though_handshakes_are_lost() {
 }
 
 #[test]
+fn a_late_host_repeats_its_calls_less() {
+    let calls = |lateness| {
+        let mut rig = Rig::new(2, 0);
+        rig.end(1).exchange.set_lateness(lateness);
+        rig.drops = Box::new(|_| true);
+        assert!(rig.seal(1, 2).is_none());
+        rig.run_for(Span::secs(4));
+        rig.seen.len()
+    };
+    assert_eq!([Span::ZERO, Span::secs(3)].map(calls), [7, 2]);
+}
+
+#[test]
+fn sessions_that_began_together_are_not_renewed_together() {
+    let (mut rig, others) = (Rig::new(61, 0), 2..=61);
+    let mut most = 0;
+    for step in 0..LIFE.0 / Span::secs(5).0 {
+        let before = handshakes(&mut rig, 1);
+        others.clone().for_each(|to| _ = rig.seal(1, to));
+        rig.run_for(Span::secs(5));
+        most = most.max((handshakes(&mut rig, 1) - before) * u64::from(step > 0));
+    }
+    assert!(handshakes(&mut rig, 1) == 120 && most <= 15, "{most} in 5 s");
+}
+
+#[test]
 fn a_key_that_cannot_be_replaced_stops_sealing_before_the_other_end_forgets_it() {
     let mut rig = Rig::connected();
     rig.drops = Box::new(|_| true);
