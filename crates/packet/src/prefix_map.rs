@@ -1,18 +1,77 @@
 //! Finds the prefixes around an address, with a hash table for each length that is in use.
 //!
 //! An overlay has few lengths, so this takes a few probes where a trie would take a step for each few bits of a /64.
+//!
+//! A large table is split into pages, which its copies share. So a change copies one page for the next snapshot, and the
+//! forwarding thread that drops the last one frees no more than that.
 
+use std::hash::BuildHasher;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use foldhash::HashMap;
+use foldhash::fast::RandomState;
 use ipnet::IpNet;
+use smallvec::SmallVec;
 
-/// The prefixes of one length, by their bits. The hash is seeded at random, since other nodes choose the keys.
+/// The pages of a level have at most so many prefixes on average.
+const PAGE: usize = 1024;
+
+/// The prefixes of one length, by their bits. The hashes are seeded at random, since other nodes choose the keys.
 #[derive(Clone, Debug)]
 struct Level<T> {
     length: u8,
     mask: u128,
-    values: HashMap<u128, T>,
+    /// Their number is a power of two.
+    pages: SmallVec<[Arc<HashMap<u128, T>>; 1]>,
+    paging: RandomState,
+    count: usize,
+}
+
+impl<T> Level<T> {
+    fn new(length: u8, mask: u128, pages: usize) -> Self {
+        let pages = (0..pages).map(|_| Arc::default()).collect();
+        Self { length, mask, pages, paging: RandomState::default(), count: 0 }
+    }
+
+    #[inline]
+    fn page_of(&self, bits: u128) -> usize {
+        match self.pages.len() {
+            1 => 0,
+            pages => self.paging.hash_one(bits) as usize & (pages - 1),
+        }
+    }
+
+    #[inline]
+    fn get(&self, bits: u128) -> Option<&T> {
+        self.pages[self.page_of(bits)].get(&bits)
+    }
+}
+
+impl<T: Clone> Level<T> {
+    fn set(&mut self, bits: u128, value: Option<T>) -> Option<T> {
+        let index = self.page_of(bits);
+        let page = Arc::make_mut(&mut self.pages[index]);
+        self.count += usize::from(value.is_some());
+        let old = match value {
+            Some(value) => page.insert(bits, value),
+            None => page.remove(&bits),
+        };
+        self.count -= usize::from(old.is_some());
+        page.shrink_to(4 * page.len());
+        old
+    }
+
+    /// Deals the prefixes out anew, if their number has come to need more pages, or far fewer.
+    fn fit_pages(&mut self) {
+        let wanted = self.count.div_ceil(PAGE).next_power_of_two();
+        if !(wanted..=4 * wanted).contains(&self.pages.len()) {
+            let old = std::mem::replace(self, Self::new(self.length, self.mask, wanted));
+            for (bits, value) in old.pages.into_iter().flat_map(Arc::unwrap_or_clone) {
+                self.set(bits, Some(value));
+            }
+        }
+    }
 }
 
 /// The levels of IPv4 and of IPv6, each from the shortest on. None is empty.
@@ -33,9 +92,7 @@ impl<T> PrefixMap<T> {
     #[inline]
     pub fn cover(&self, address: IpAddr) -> impl DoubleEndedIterator<Item = (u8, &T)> {
         let (family, bits) = split(address);
-        self.0[family]
-            .iter()
-            .filter_map(move |level| Some((level.length, level.values.get(&(bits & level.mask))?)))
+        self.0[family].iter().filter_map(move |level| Some((level.length, level.get(bits & level.mask)?)))
     }
 
     #[inline]
@@ -44,22 +101,19 @@ impl<T> PrefixMap<T> {
     }
 
     /// Gives the prefix this value or none, and returns what it had.
-    pub fn set(&mut self, prefix: IpNet, value: Option<T>) -> Option<T> {
+    pub fn set(&mut self, prefix: IpNet, value: Option<T>) -> Option<T>
+    where
+        T: Clone,
+    {
         let ((family, bits), length) = (split(prefix.network()), prefix.prefix_len());
         let levels = &mut self.0[family];
         let index = levels.binary_search_by_key(&length, |level| level.length).unwrap_or_else(|index| {
-            levels
-                .insert(index, Level { length, mask: split(prefix.netmask()).1, values: HashMap::default() });
+            levels.insert(index, Level::new(length, split(prefix.netmask()).1, 1));
             index
         });
-        let values = &mut levels[index].values;
-        let old = match value {
-            Some(value) => values.insert(bits, value),
-            None => values.remove(&bits),
-        };
-        // Every snapshot copies all the room that a table has.
-        values.shrink_to(4 * values.len());
-        if values.is_empty() {
+        let old = levels[index].set(bits, value);
+        levels[index].fit_pages();
+        if levels[index].count == 0 {
             levels.remove(index);
         }
         old
@@ -98,6 +152,26 @@ mod tests {
                 IpNet::new_assert(address.into(), [0, 1, 32, 127, 128][length])
             }
         })
+    }
+
+    #[test]
+    fn a_change_among_100_000_prefixes_copies_one_page_and_leaves_the_earlier_table_as_it_was() {
+        let host = |number: u32| IpNet::from(IpAddr::from(Ipv4Addr::from_bits(number)));
+        let value = |map: &PrefixMap<u32>, number| map.longest(host(number).addr()).map(|it| *it.1);
+        let mut map = PrefixMap::default();
+        (0..100_000).for_each(|number| _ = map.set(host(number), Some(number)));
+        let earlier = map.clone();
+        map.set(host(7), None);
+        let pages = map.0[0][0].pages.iter().zip(&earlier.0[0][0].pages);
+        let copied: usize = pages.filter(|(a, b)| !Arc::ptr_eq(a, b)).map(|it| it.0.len()).sum();
+        assert!((1..2 * PAGE).contains(&copied), "{copied}");
+
+        (10..100_000).for_each(|number| _ = map.set(host(number), None));
+        assert!(map.0[0][0].pages.len() <= 4);
+        for number in 0..100_000 {
+            let left = Some(number).filter(|&it| it < 10 && it != 7);
+            assert_eq!([&earlier, &map].map(|it| value(it, number)), [Some(number), left]);
+        }
     }
 
     proptest! {

@@ -94,14 +94,17 @@ impl<'a> Observer<'a> {
 
     /// A packet on any other interface, going either way.
     fn outside(&mut self, at: Micros, interface: &str, bytes: &[u8], mut note: impl FnMut(Event)) {
-        let clear = || Event::Clear { what: format!("{} on {interface}", describe(bytes)) };
+        let clear = |more: &str| Event::Clear { what: format!("{} on {interface}{more}", describe(bytes)) };
         if memmem::find(bytes, MARKER).is_some() {
-            return note(clear());
+            return note(clear(", with a flow's payload"));
         }
         let Some(ip) = Ip::parse(bytes) else { return };
         let from = self.plan.nodes.iter().position(|node| node.underlay == ip.source);
         let Some((from, message)) = from.zip(ip.udp_to(self.plan.settings.sealed_port)) else { return };
-        let [kind @ 1..=4, 0, 0, 0, ..] = *message else { return note(clear()) };
+        let [kind @ 1..=4, 0, 0, 0, ..] = *message else {
+            let (size, head) = (message.len(), &message[..message.len().min(4)]);
+            return note(clear(&format!(", a message of {size} bytes that begins with {head:02x?}")));
+        };
         // Control packets are a byte over a multiple of 16, and a keepalive has 32.
         let is_data = kind == 4 && message.len() > 32 && message.len().is_multiple_of(16);
         // Messages that the kernel has merged repeat the first one's header, and their size means nothing.
