@@ -55,6 +55,17 @@ fn describe(bytes: &[u8]) -> String {
     }
 }
 
+/// Whether it is a message of the WireGuard session in which two nodes compare their policies, outside any tunnel.
+/// Such a *visit* has 1 in the second byte, and no cookies. The kernel may have merged several messages.
+fn is_visit(message: &[u8]) -> bool {
+    match message {
+        [1, 1, 0, 0, ..] => message.len().is_multiple_of(148),
+        [2, 1, 0, 0, ..] => message.len().is_multiple_of(92),
+        [4, 1, 0, 0, ..] => message.len() >= 32,
+        _ => false,
+    }
+}
+
 #[derive(Clone, Default)]
 struct Neighbour {
     heard: Micros,
@@ -101,6 +112,9 @@ impl<'a> Observer<'a> {
         let Some(ip) = Ip::parse(bytes) else { return };
         let from = self.plan.nodes.iter().position(|node| node.underlay == ip.source);
         let Some((from, message)) = from.zip(ip.udp_to(self.plan.settings.sealed_port)) else { return };
+        if is_visit(message) {
+            return;
+        }
         let [kind @ 1..=4, 0, 0, 0, ..] = *message else {
             let (size, head) = (message.len(), &message[..message.len().min(4)]);
             return note(clear(&format!(", a message of {size} bytes that begins with {head:02x?}")));
@@ -224,6 +238,23 @@ mod tests {
         let payload = Label { flow: 0, sent: 1, ttl: 64 }.payload(100);
         let events = seen(&[(1, 53, payload), (2, 6328, vec![0x80; 64]), (3, 6328, sealed(128))]);
         assert!(matches!(events[..], [Event::Clear { .. }, Event::Clear { .. }]));
+    }
+
+    #[test]
+    fn a_visit_is_neither_in_the_clear_nor_a_tunnels_message_but_what_only_resembles_one_is_noticed() {
+        let message = |head: [u8; 2], bytes: usize| [&head[..], &vec![0; bytes - 2]].concat();
+        let is_clear = |message| match seen(&[(1, 6328, sealed(48)), (5 * SECOND, 6328, message)])[..] {
+            [] => false,
+            [Event::Clear { .. }] => true,
+            ref events => panic!("{events:?}"),
+        };
+        for (head, bytes) in [([1, 1], 148), ([2, 1], 92), ([4, 1], 32), ([4, 1], 720)] {
+            assert!(!is_clear(message(head, bytes)));
+        }
+        for (head, bytes) in [([1, 1], 149), ([2, 1], 148), ([3, 1], 64), ([4, 1], 31), ([4, 2], 64)] {
+            assert!(is_clear(message(head, bytes)), "{head:?}, {bytes}");
+        }
+        assert!(is_clear([message([4, 1], 32), Label { flow: 0, sent: 1, ttl: 64 }.payload(100)].concat()));
     }
 
     #[test]
