@@ -148,7 +148,7 @@ impl Datagram {
         let mut offset = 0;
         for _ in 0..MOST_IN_RUN {
             let left = self.packet.hide(self.length - offset);
-            each(self.start + offset, self.stride.min(left))?;
+            each(self.start + offset, self.packet.least(self.stride, left))?;
             if self.packet.hide(self.stride) >= left {
                 break;
             }

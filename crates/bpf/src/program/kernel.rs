@@ -284,6 +284,13 @@ impl Packet {
         self.field(12) as usize
     }
 
+    /// The lesser of two lengths under 2³¹. In a loop, verifiers before Linux 7 follow
+    /// about a hundred instructions anew for each branch and each round, so this has none.
+    pub fn least(self, one: usize, other: usize) -> usize {
+        let excess = one.wrapping_sub(other) as u32;
+        (other as u32).wrapping_add(excess & self.hide((excess as i32 >> 31) as usize) as u32) as usize
+    }
+
     pub fn set_mark(self, mark: u32) {
         if !IS_XDP {
             // SAFETY: that is the field `mark`, which this kind of program may write.

@@ -272,11 +272,14 @@ pub fn decide(arrived: &Arrived<'_>, length: usize, plan: &mut Plan) -> Option<(
     }
     let first = u16::from_be_bytes([plan.trail.0[0], plan.trail.0[1]]);
     let ingress = if fixed.visited() == 1 { from.neighbour } else { first };
+    // The verifier would follow the loops that come next anew for each value of a flag that it knew.
+    let [is_copy, is_last] =
+        [is_copy, dest == to.neighbour].map(|it| datagram.packet.hide(it.into()) & 1 == 1);
     plan.sender = Sender { link: number, ingress, dest, priority: fixed.priority(), is_copy, ecn: shown };
     // Datagrams that came with one hop limit by one link go one way.
     let way = mix(mix(from.pack()) ^ u64::from(datagram.hop_limit()));
-    plan.is_last = dest == to.neighbour;
-    plan.hop_limit = if plan.is_last { LAST_HOP } else { crate::hop_limit(way) };
+    let hop_limit = if dest == to.neighbour { LAST_HOP } else { crate::hop_limit(way) };
+    (plan.is_last, plan.hop_limit) = (is_last, datagram.packet.hide(hop_limit.into()) as u8);
     (plan.onward, plan.device) = (onward, to.device);
     Some(())
 }
