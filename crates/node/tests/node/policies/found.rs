@@ -250,22 +250,25 @@ fn the_advice_names_the_paths_that_it_could_not_measure() {
     assert!(matches!(&advice.unknown[..], [it] if it.ends_with("gone: node3 - node2")), "{advice:?}");
 }
 
-/// Node 2 has found a tunnel to node 3 at 10.1.0.3, and the inventory now gives the network around that to node 1.
-fn with_network_around_a_far_end() -> Fleet {
-    let mut fleet = Fleet::with_found_tunnel(|fleet| {
-        fleet.inventory = fleet.inventory.replace("endpoint = '192.0.2.3'", "endpoint = '10.1.0.3'");
-        fleet.inventory.insert_str(0, "ranges = []\n");
-        fleet.inventory = fleet.inventory.replace("b = 'node3'\n", "b = 'node3'\nb_endpoint = '192.0.2.3'\n");
-        fleet.hide(2);
-    });
-    fleet.set(1, "config.announce = ['10.1.0.0/24']");
-    fleet
+/// Node 2 can find a tunnel to node 3 only at 10.1.0.3, which no tunnel of the inventory uses.
+fn give_node3_a_private_endpoint(fleet: &mut Fleet) {
+    fleet.inventory = fleet.inventory.replace("endpoint = '192.0.2.3'", "endpoint = '10.1.0.3'");
+    fleet.inventory.insert_str(0, "ranges = []\n");
+    fleet.inventory = fleet.inventory.replace("b = 'node3'\n", "b = 'node3'\nb_endpoint = '192.0.2.3'\n");
+    fleet.hide(2);
 }
 
 #[test]
 fn a_found_tunnel_gives_way_to_a_network_that_is_only_listed_around_its_far_end() {
     for is_stopped in [false, true] {
-        let mut fleet = with_network_around_a_far_end();
+        let mut fleet = Fleet::star(4, DISCOVER);
+        give_node3_a_private_endpoint(&mut fleet);
+        fleet.set(4, "discover = false");
+        fleet.start_up(4);
+        fleet.network.run_for(Span::secs(65));
+        assert_eq!(fleet.found(2), ["node3"]);
+        fleet.network.stop(4);
+        fleet.set(4, "config.announce = ['10.1.0.0/24']");
         if is_stopped {
             fleet.network.stop(2);
         }
@@ -283,7 +286,8 @@ fn a_found_tunnel_gives_way_to_a_network_that_is_only_listed_around_its_far_end(
 
 #[test]
 fn a_found_tunnel_gives_way_to_a_network_that_is_announced_around_its_far_end() {
-    let mut fleet = with_network_around_a_far_end();
+    let mut fleet = Fleet::with_found_tunnel(give_node3_a_private_endpoint);
+    fleet.set(1, "config.announce = ['10.1.0.0/24']");
     fleet.applied("");
     fleet.copy_file(1);
     fleet.network.reload(1);
