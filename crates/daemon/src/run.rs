@@ -115,6 +115,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let (inbox, store, shared) = (daemon.inbox.clone(), daemon.store.clone(), plane.clone());
     spawn("sweep", &inbox, move |_| sweep::run(&shared))?;
     let (unsent, shared) = (unsent.map(|unsent| Unsent { frames, ..unsent }), plane.clone());
+    let unfiltered = neap_host::Unfiltered::default();
+    let device = device.join_udp_while(move || unfiltered.is_so());
     spawn("forward", &inbox, move |_| socket::run(shared, sockets, relay, device, unsent, config.busy_poll))?;
     let shared = plane.clone();
     thread::Builder::new().name("stand-in".into()).spawn(move || crate::stand_in::run(&shared))?;

@@ -59,7 +59,7 @@ pub use leftovers::lift;
 pub use lookup::diversion;
 pub use memory::Memory;
 pub use netlink::Netlink;
-pub use nftables::Deed;
+pub use nftables::{Deed, Unfiltered};
 pub use reconciler::Reconciler;
 pub use redirects::redirects;
 pub use seal::follow_lans;

@@ -1,13 +1,14 @@
 //! Segmentation offload for the TUN device: one frame of up to 64 KiB stands for many packets of one flow.
 //!
 //! A frame is a `virtio_net_hdr` and an IP packet. [`split`] turns one from the host into ordinary packets, and
-//! [`Joiner`] does the reverse for TCP. Neither touches the device, so that only the system call need wait its turn.
+//! [`Joiner`] does the reverse. Neither touches the device, so that only the system call need wait its turn.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
 
 use foldhash::quality::FixedState;
 
+use crate::dissect::WRAPPER_PORTS;
 use crate::ip::{ACK, FIN, IpPacket, TCP, TCP_FLAGS, UDP, V4_HEADER, V6_HEADER, checksum};
 use crate::malformed::Malformed;
 
@@ -23,6 +24,8 @@ const PSH: u8 = 0x08;
 const CWR: u8 = 0x80;
 /// The most packets that are joined into one frame.
 const MOST_SEGMENTS: usize = 64;
+/// Bulk transfers over UDP have longer datagrams than this, and games have shorter ones.
+const LEAST_JOINED_DATAGRAM: usize = 1000;
 /// Those of a packet that may be joined: IPv6 with no extensions, and TCP with all its options.
 const LONGEST_HEADERS: usize = V6_HEADER + 60;
 
@@ -115,7 +118,11 @@ impl Layout {
             set_word(headers, 4, 0);
         }
         set_word(headers, self.transport + self.checksum_offset(), 0);
-        headers[self.transport + TCP_FLAGS] &= !PSH;
+        if self.protocol == TCP {
+            headers[self.transport + TCP_FLAGS] &= !PSH;
+        } else {
+            set_word(headers, self.transport + 4, 0);
+        }
     }
 }
 
@@ -171,11 +178,19 @@ pub fn split(frame: &mut [u8], mut take: impl FnMut(&mut [u8])) -> Result<(), Ma
     Ok(())
 }
 
+/// Whether a UDP datagram is worth joining. Some kernels mishandle a frame that is for one of their own tunnels.
+#[inline]
+fn is_bulk_datagram(datagram: &[u8]) -> bool {
+    datagram.len() >= LEAST_JOINED_DATAGRAM
+        && usize::from(word(datagram, 4)) == datagram.len()
+        && !WRAPPER_PORTS.contains(&word(datagram, 2))
+}
+
 /// Gathers packets for the host into frames, in their order. A packet joins the one before it only if the
 /// kernel would split the frame into the very same packets again.
 ///
-/// Only TCP is joined, as the kernel itself does for any interface. The host's firewall sees a frame as one packet, so
-/// its rules on length, payload and rate would misjudge joined UDP datagrams.
+/// TCP is always joined, as the kernel itself does for any interface. The host's firewall sees a frame as one packet, so
+/// its rules on length, payload and rate would misjudge joined UDP datagrams. The caller says where those may be joined.
 pub struct Joiner {
     bytes: Vec<u8>,
     frames: Vec<Range<usize>>,
@@ -200,16 +215,20 @@ impl Default for Joiner {
 }
 
 impl Joiner {
-    fn layout(packet: &IpPacket<'_>) -> Option<Layout> {
+    fn layout(packet: &IpPacket<'_>, may_join_udp: impl FnOnce() -> bool) -> Option<Layout> {
         let (bytes, transport) = (packet.bytes(), packet.transport());
         let layout = Layout::new(bytes, transport.protocol, bytes.len() - transport.bytes.len())?;
-        let ordinary = layout.protocol == TCP && transport.bytes[TCP_FLAGS] & !PSH == ACK;
+        let ordinary = match layout.protocol {
+            TCP => transport.bytes[TCP_FLAGS] & !PSH == ACK,
+            _ => is_bulk_datagram(transport.bytes) && may_join_udp(),
+        };
         let plain = !transport.fragment && layout.transport == if layout.v4 { V4_HEADER } else { V6_HEADER };
         (ordinary && plain).then_some(layout)
     }
 
-    pub fn push(&mut self, packet: &IpPacket<'_>) {
-        let (layout, packet) = (Self::layout(packet), packet.bytes());
+    /// `may_join_udp` is asked only about a large datagram.
+    pub fn push(&mut self, packet: &IpPacket<'_>, may_join_udp: impl FnOnce() -> bool) {
+        let (layout, packet) = (Self::layout(packet, may_join_udp), packet.bytes());
         if layout.is_none_or(|layout| !self.join(layout, packet)) {
             self.close();
             let start = self.bytes.len();
@@ -223,7 +242,7 @@ impl Joiner {
         }
         let Some(Open { layout, size, .. }) = self.open else { return };
         layout.advance(&mut self.expected, size);
-        if packet[layout.transport + TCP_FLAGS] & PSH != 0 {
+        if layout.protocol == TCP && packet[layout.transport + TCP_FLAGS] & PSH != 0 {
             let frame = self.frames.last().expect("one is open").start;
             self.bytes[frame + FRAME_HEADER + layout.transport + TCP_FLAGS] |= PSH;
             self.close();
@@ -258,7 +277,11 @@ impl Joiner {
         let frame = self.frames.last().expect("one was open").clone();
         let (header, packet) = self.bytes[frame].split_at_mut(FRAME_HEADER);
         header[0] = NEEDS_CHECKSUM;
-        header[1] = if layout.v4 { TCP_V4 } else { TCP_V6 };
+        header[1] = match layout {
+            Layout { protocol: UDP, .. } => UDP_SEGMENTS,
+            Layout { v4: true, .. } => TCP_V4,
+            Layout { v4: false, .. } => TCP_V6,
+        };
         let fields = [layout.payload, size, layout.transport, layout.checksum_offset()];
         header[2..].copy_from_slice(fields.map(|field| (field as u16).to_ne_bytes()).as_flattened());
         layout.fit(packet);

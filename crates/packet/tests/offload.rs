@@ -36,9 +36,11 @@ fn packet(v4: bool, tcp: bool, index: u8, offset: u32, flags: u8, payload: &[u8]
 }
 
 /// The number of frames that the packets make, and what those split into.
-fn round_trip(packets: &[Vec<u8>]) -> (usize, Vec<Vec<u8>>) {
+fn round_trip(packets: &[Vec<u8>], may_join_udp: bool) -> (usize, Vec<Vec<u8>>) {
     let (mut joiner, mut frames, mut out) = (Joiner::default(), 0, Vec::new());
-    packets.iter().for_each(|packet| joiner.push(&IpPacket::parse(&mut packet.clone()).unwrap()));
+    packets
+        .iter()
+        .for_each(|packet| joiner.push(&IpPacket::parse(&mut packet.clone()).unwrap(), || may_join_udp));
     joiner.drain(|frame| {
         frames += 1;
         split(&mut frame.to_vec(), |packet| out.push(packet.to_vec())).unwrap();
@@ -51,7 +53,16 @@ fn steady_tcp_makes_full_frames_and_each_udp_datagram_its_own() {
     for (v4, tcp) in [(true, true), (true, false), (false, true), (false, false)] {
         let flow = |index| packet(v4, tcp, index, u32::from(index) * 1200, 0x10, &[index; 1200]);
         let packets: Vec<_> = (0..100).map(flow).collect();
-        assert_eq!(round_trip(&packets), (if tcp { 2 } else { 100 }, packets));
+        assert_eq!(round_trip(&packets, false), (if tcp { 2 } else { 100 }, packets));
+    }
+}
+
+#[test]
+fn where_udp_may_be_joined_only_its_large_datagrams_are() {
+    for (v4, size, frames) in [(true, 1200, 2), (false, 1200, 2), (true, 900, 100)] {
+        let packets: Vec<_> =
+            (0..100).map(|index| packet(v4, false, index, 0, 0, &vec![index; size])).collect();
+        assert_eq!(round_trip(&packets, true), (frames, packets));
     }
 }
 
@@ -112,6 +123,7 @@ proptest! {
     fn any_packets_come_back_as_they_were(
         v4: bool,
         tcp: bool,
+        least in prop::sample::select(&[0, 1000][..]),
         steps in prop::collection::vec(
             (prop::sample::select(&[0, 7, 90, 90, 90, 90, 91][..]), prop::sample::select(&[0x10, 0x10, 0x10, 0x18, 0x11, 0x90][..]), 0_usize..600),
             0..100,
@@ -119,13 +131,14 @@ proptest! {
     ) {
         let mut offset = 0;
         let build = |(&(size, flags, damage), index): (&(usize, u8, usize), u8)| {
+            let size = least + size;
             let mut packet = packet(v4, tcp, index, offset, flags, &vec![index; size]);
             offset += size as u32;
             packet.iter_mut().skip(6).nth(damage).into_iter().for_each(|byte| *byte ^= 0x21);
             packet
         };
         let packets: Vec<_> = steps.iter().zip(0..).map(build).collect();
-        prop_assert_eq!(round_trip(&packets).1, packets);
+        prop_assert_eq!(round_trip(&packets, true).1, packets);
     }
 
     #[test]

@@ -92,6 +92,11 @@ pub trait Backend {
 
     /// Hands the host a frame, as [`neap_packet::offload`] describes it.
     fn deliver(&mut self, frame: &[u8]) -> io::Result<()>;
+
+    /// Whether a frame may now stand for several UDP datagrams to the host's own programs.
+    fn takes_joined_udp(&self) -> bool {
+        false
+    }
 }
 
 /// The part of a back end that all threads share. It carries no data.

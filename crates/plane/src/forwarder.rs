@@ -53,7 +53,7 @@ impl<B: Backend> Forwarder<B> {
         read: Time,
         messages: impl Iterator<Item = Received<'a>>,
     ) -> usize {
-        batch.fill(plane, self.backend.now(), read, |filler| {
+        batch.fill(plane, &self.backend, self.backend.now(), read, |filler| {
             for message in messages {
                 match message.path.socket {
                     PLAIN => filler.take_plain(message, &mut self.switch),
@@ -73,7 +73,7 @@ impl<B: Backend> Forwarder<B> {
         frames: impl Iterator<Item = (&'a mut [u8], Time)>,
     ) -> usize {
         let now = self.backend.now();
-        batch.fill(plane, now, now, |filler| {
+        batch.fill(plane, &self.backend, now, now, |filler| {
             self.switch.set_unread_for(now - since);
             for (frame, came) in frames {
                 filler.read = came;
@@ -133,7 +133,7 @@ impl<B: Backend> Forwarder<B> {
         let Self { backend, switch, apart, .. } = self;
         let now = backend.now();
         apart.begin(plane);
-        let packets = apart.fill(plane, now, now, |filler| fill(filler, switch));
+        let packets = apart.fill(plane, backend, now, now, |filler| fill(filler, switch));
         apart.seal(plane, backend);
         switch.flush();
         apart.finish(plane, backend);

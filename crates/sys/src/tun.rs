@@ -38,10 +38,10 @@ pub fn name(device: BorrowedFd<'_>) -> io::Result<String> {
     Ok(CStr::from_bytes_until_nul(&request).map_err(io::Error::other)?.to_string_lossy().into_owned())
 }
 
-/// Lets the host's programs hand over UDP in frames too, if the kernel has that offload. `tun-rs` does so only for a
-/// device that it has opened itself.
-pub fn offload_udp(device: BorrowedFd<'_>) {
+/// Lets the host's programs hand over UDP in frames too, and says whether the kernel has that offload. `tun-rs` does
+/// so only for a device that it has opened itself.
+pub fn offload_udp(device: BorrowedFd<'_>) -> bool {
     let all = libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_TSO6 | libc::TUN_F_USO4 | libc::TUN_F_USO6;
     // SAFETY: the request takes its argument by value, and touches none of our memory.
-    unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETOFFLOAD, libc::c_ulong::from(all)) };
+    unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETOFFLOAD, libc::c_ulong::from(all)) == 0 }
 }

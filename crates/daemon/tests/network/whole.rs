@@ -35,6 +35,30 @@ fn the_firewall_sees_each_udp_datagram_by_itself() {
 }
 
 #[test]
+fn bulk_udp_is_joined_only_while_the_host_has_no_firewall() {
+    let world = World::pair("");
+    let socket = world.within(2, || UdpSocket::bind("10.9.0.2:9").unwrap());
+    setsockopt(&socket, sockopt::UdpGroSegment, &true).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    // This socket takes a frame in one read.
+    let reads_of_a_burst = || {
+        world.burst(0, 8, 1000);
+        let (mut buffer, mut bytes, mut reads) = ([0; 8000], 0, 0);
+        while bytes < buffer.len() {
+            (bytes, reads) = (bytes + socket.recv(&mut buffer[bytes..]).unwrap(), reads + 1);
+        }
+        assert_eq!(buffer, [7; 8000]);
+        reads
+    };
+    for _ in 0..2 {
+        world.until("a burst is joined", || reads_of_a_burst() < 8);
+        world.firewall(2, "input", "iifname neap0 udp length 1008 counter");
+        assert_eq!((reads_of_a_burst(), world.counted(2)), (8, vec![8]));
+        world.run(2, "nft delete table inet t");
+    }
+}
+
+#[test]
 fn masqueraded_udp_passes_though_its_source_port_is_the_daemons() {
     let world = World::pair("");
     let nat = "chain n { type nat hook postrouting priority 100; udp sport 7000 snat to 10.9.0.1:6328; }";

@@ -6,12 +6,14 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use netfilter_core::{
     NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NlasIterator,
 };
-use netlink_packet_netfilter::nftables::{NfTablesMessage as Request, SetAttribute, SetMessage};
+use netlink_packet_netfilter::nftables::{
+    ChainMessage, NfTablesMessage as Request, SetAttribute, SetMessage,
+};
 use netlink_packet_netfilter::none::ControlMessage;
 use netlink_packet_netfilter::{
     NetfilterHeader, NetfilterMessage, NetfilterMessageInner, NetfilterProtoFamily,
 };
-use netlink_sys::Socket;
+use netlink_sys::{Socket, SocketAddr};
 use nix::errno::Errno;
 use nix::sys::socket::{MsgFlags, getsockopt, recv, send, sockopt};
 
@@ -74,6 +76,20 @@ pub fn read(socket: BorrowedFd<'_>, mut each: impl FnMut(&Frame)) -> io::Result<
     }
 }
 
+/// A socket that gets a notice of each change to any table.
+pub fn subscribe() -> io::Result<Socket> {
+    let notices = Socket::new(libc::NETLINK_NETFILTER)?;
+    notices.bind(&SocketAddr::new(0, 1 << (libc::NFNLGRP_NFTABLES - 1)))?;
+    Ok(notices)
+}
+
+/// Whether any chain of any table is `wanted`.
+pub fn has_chain(socket: BorrowedFd<'_>, wanted: impl Fn(&Frame) -> bool) -> io::Result<bool> {
+    let (chains, mut found) = (Request::GetChain(ChainMessage { attributes: Vec::new() }), false);
+    ask(socket, &encode_for(NetfilterProtoFamily::Unspec, chains, NLM_F_DUMP), |it| found |= wanted(it))?;
+    Ok(found)
+}
+
 pub fn sets_of(table: &str) -> io::Result<Vec<String>> {
     let (socket, mut sets) = (Socket::new(libc::NETLINK_NETFILTER)?, Vec::new());
     let request = Request::GetSet(SetMessage { attributes: vec![SetAttribute::Table(table.into())] });
@@ -84,11 +100,7 @@ pub fn encode(inner: impl Into<NetfilterMessageInner>, flags: u16) -> Vec<u8> {
     encode_for(NetfilterProtoFamily::Inet, inner, flags)
 }
 
-pub fn encode_for(
-    family: NetfilterProtoFamily,
-    inner: impl Into<NetfilterMessageInner>,
-    flags: u16,
-) -> Vec<u8> {
+fn encode_for(family: NetfilterProtoFamily, inner: impl Into<NetfilterMessageInner>, flags: u16) -> Vec<u8> {
     let header = NetfilterHeader::new(family, 0, libc::NFNL_SUBSYS_NFTABLES as u16);
     let mut message = NetlinkMessage::from(NetfilterMessage::new(header, inner));
     message.header.flags = NLM_F_REQUEST | flags;

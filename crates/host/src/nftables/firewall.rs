@@ -4,13 +4,12 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use netfilter_core::{NLM_F_ACK, NLM_F_DUMP};
-use netlink_packet_netfilter::NetfilterProtoFamily;
 use netlink_packet_netfilter::nftables::{
     ChainMessage, GenMessage, NfTablesMessage as Request, RuleAttribute, RuleMessage,
 };
-use netlink_sys::{Socket, SocketAddr};
+use netlink_sys::Socket;
 
-use super::channel::{self, Frame, encode, encode_for, sets_of};
+use super::channel::{self, Frame, encode, sets_of};
 use super::deed::Deed;
 use super::table::{self, Counts, NAME, Names, Table};
 
@@ -32,8 +31,7 @@ pub struct Firewall {
 impl Firewall {
     /// Fails on a kernel without nftables, or if the table's holder does not answer.
     pub fn open() -> io::Result<Self> {
-        let (deed, notices) = (Deed::claim()?, Socket::new(libc::NETLINK_NETFILTER)?);
-        notices.bind(&SocketAddr::new(0, 1 << (libc::NFNLGRP_NFTABLES - 1)))?;
+        let (deed, notices) = (Deed::claim()?, channel::subscribe()?);
         let requests = Socket::new(libc::NETLINK_NETFILTER)?;
         Ok(Self { deed, requests, notices, written: None, has_nat: None })
     }
@@ -91,10 +89,7 @@ impl Firewall {
     /// Whether any table has a chain that translates addresses.
     pub fn has_nat(&mut self) -> io::Result<bool> {
         if self.has_nat.is_none() {
-            let (chains, mut found) = (Request::GetChain(ChainMessage { attributes: Vec::new() }), false);
-            let request = encode_for(NetfilterProtoFamily::Unspec, chains, NLM_F_DUMP);
-            self.ask(request, |it| found |= it.is_nat_chain())?;
-            self.has_nat = Some(found);
+            self.has_nat = Some(channel::has_chain(self.requests.as_fd(), |it| it.is_nat_chain())?);
         }
         Ok(self.has_nat == Some(true))
     }

@@ -12,6 +12,7 @@ mod set;
 mod table;
 #[cfg(test)]
 mod tests;
+mod unfiltered;
 mod writer;
 
 pub use self::deed::Deed;
@@ -22,4 +23,5 @@ pub use self::rule::{
 };
 pub use self::set::Set;
 pub use self::table::{Chain, Hook, Table};
+pub use self::unfiltered::Unfiltered;
 pub use self::writer::Writer;

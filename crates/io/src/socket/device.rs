@@ -17,6 +17,9 @@ const BATCH_FRAMES: usize = 128;
 
 pub struct Device {
     file: File,
+    /// The kernel knows frames of UDP.
+    offloads_udp: bool,
+    is_unfiltered: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Device {
@@ -26,8 +29,16 @@ impl Device {
         let kept = kept.take_if(|kept| tun::name(kept.as_fd()).is_ok_and(|it| it == name));
         let kept = kept.map(|it| OwnedFd::from(it.file));
         let file = kept.map_or_else(|| tun::open(name, true)?.as_fd().try_clone_to_owned(), Ok)?;
-        tun::offload_udp(file.as_fd());
-        Ok(Self { file: file.into() })
+        Ok(Self { offloads_udp: tun::offload_udp(file.as_fd()), ..file.into() })
+    }
+
+    /// Lets bulk UDP reach the host in frames whenever this says that no firewall would misjudge them.
+    pub fn join_udp_while(self, is_unfiltered: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { is_unfiltered: Box::new(is_unfiltered), ..self }
+    }
+
+    pub(super) fn takes_joined_udp(&self) -> bool {
+        self.offloads_udp && (self.is_unfiltered)()
     }
 
     /// Lets the device outlive the process, so that firewall rules that hold its index go on matching.
@@ -57,7 +68,7 @@ impl Device {
 
 impl From<OwnedFd> for Device {
     fn from(file: OwnedFd) -> Self {
-        Self { file: file.into() }
+        Self { file: file.into(), offloads_udp: false, is_unfiltered: Box::new(|| false) }
     }
 }
 

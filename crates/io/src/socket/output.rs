@@ -31,6 +31,10 @@ impl Backend for Output<'_> {
         self.device.write(frame)
     }
 
+    fn takes_joined_udp(&self) -> bool {
+        self.device.takes_joined_udp()
+    }
+
     fn send(&mut self, transmit: Transmit<'_>) -> Dropped {
         let Transmit { link, path, mut runs, bytes, good_until, .. } = transmit;
         let (socket, mut dropped) = (self.sockets.get(path.socket), Dropped::default());

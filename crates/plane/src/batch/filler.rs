@@ -12,6 +12,7 @@ use neap_packet::{
 };
 
 use super::Batch;
+use crate::backend::Backend;
 use crate::hops::Payload;
 use crate::line::{Packet, Source};
 use crate::plane::Plane;
@@ -31,6 +32,7 @@ impl Batch {
     pub(crate) fn fill(
         &mut self,
         plane: &Plane,
+        backend: &dyn Backend,
         now: Time,
         read: Time,
         take: impl FnOnce(&mut Filler<'_>),
@@ -38,6 +40,8 @@ impl Batch {
         let snapshot = self.snapshot.take().expect("the batch has begun");
         let mut filler = Filler {
             plane,
+            backend,
+            takes_joined_udp: None,
             snapshot: &snapshot,
             batch: self,
             now,
@@ -57,6 +61,9 @@ impl Batch {
 
 pub struct Filler<'a> {
     plane: &'a Plane,
+    backend: &'a dyn Backend,
+    /// The back end's answer, once a packet has needed it.
+    takes_joined_udp: Option<bool>,
     snapshot: &'a Arc<Snapshot>,
     batch: &'a mut Batch,
     now: Time,
@@ -251,7 +258,11 @@ impl Output for Filler<'_> {
     }
 
     fn deliver(&mut self, packet: &IpPacket<'_>) {
-        self.batch.joiner.push(packet);
+        // What the host passes on may meet a firewall that this node cannot see, as a container's is.
+        self.batch.joiner.push(packet, || {
+            self.snapshot.addresses.contains(&packet.destination())
+                && *self.takes_joined_udp.get_or_insert_with(|| self.backend.takes_joined_udp())
+        });
     }
 
     fn keep(&mut self, dest: NodeId, packet: &[u8], lack: Fate) {
