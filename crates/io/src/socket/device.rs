@@ -4,16 +4,19 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
+use neap_core::Time;
 use neap_packet::offload::{self, FRAME_HEADER};
 use neap_plane::MOST_WAITING_BYTES;
 use neap_plane::reorder::Flows;
 use neap_sys::tun;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use smallvec::SmallVec;
 
 const LONGEST_FRAME: usize = FRAME_HEADER + (1 << 16);
-/// A batch ends at this many bytes or frames.
-const BATCH_BYTES: usize = 48 << 10;
-const BATCH_FRAMES: usize = 128;
+/// A batch ends at this many bytes or frames. It costs a send for each tunnel that it has packets for, so one that is far
+/// longer than the number of busy tunnels is much cheaper for each packet. See `journal/fast-ends.md`.
+const BATCH_BYTES: usize = 128 << 10;
+const BATCH_FRAMES: usize = 512;
 
 pub struct Device {
     file: File,
@@ -56,7 +59,7 @@ impl Device {
         while !emptied && bytes < MOST_WAITING_BYTES {
             emptied = reader.read(self).unwrap_or(true);
             bytes += reader.bytes();
-            frames.extend(reader.frames(0, 1).map(|frame| frame.to_vec()));
+            frames.extend(reader.frames(0, 1).map(|(_, bytes)| bytes.to_vec()));
         }
         frames
     }
@@ -80,9 +83,16 @@ impl AsFd for Device {
 
 struct Frame {
     size: usize,
-    /// Which of the [`Flows::GROUPS`] its destination is in.
-    group: usize,
+    /// The hash of its destination.
+    destination: u64,
     flow: Option<u64>,
+}
+
+impl Frame {
+    /// Which of the [`Flows::GROUPS`] its destination is in.
+    fn group(&self) -> usize {
+        self.destination as usize % Flows::GROUPS
+    }
 }
 
 /// Reads frames, and deals them into parts by destination. Threads can send the parts side by side.
@@ -107,7 +117,7 @@ impl Reader {
                 size => size?,
             };
             let (destination, flow) = offload::hashes(&mut self.bytes[start..end]).unwrap_or_default();
-            self.frames.push(Frame { size: end - start, group: destination as usize % Flows::GROUPS, flow });
+            self.frames.push(Frame { size: end - start, destination, flow });
         }
         // The batch may have ended with the last frame, and the pause after it would then pass for a wait.
         Ok(poll(&mut [PollFd::new(device.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(0))
@@ -127,14 +137,29 @@ impl Reader {
 
     /// The flows in one of so many parts, unless it is empty.
     pub fn flows(&self, part: usize, parts: usize) -> Option<Flows> {
-        let frames = self.frames.iter().filter(|frame| frame.group % parts == part);
-        frames.map(|frame| Flows::in_group(frame.group, frame.flow)).reduce(Flows::union)
+        let frames = self.frames.iter().filter(|frame| frame.group() % parts == part);
+        frames.map(|frame| Flows::in_group(frame.group(), frame.flow)).reduce(Flows::union)
     }
 
-    pub fn frames(&mut self, part: usize, parts: usize) -> impl Iterator<Item = &mut [u8]> {
+    /// The frames of one of so many parts, in the order of reading.
+    fn frames(&mut self, part: usize, parts: usize) -> impl Iterator<Item = (&Frame, &mut [u8])> {
         let mut rest = &mut self.bytes[..];
-        self.frames
-            .iter()
-            .filter_map(move |frame| rest.split_off_mut(..frame.size).filter(|_| frame.group % parts == part))
+        let all = self.frames.iter().filter_map(move |it| Some((it, rest.split_off_mut(..it.size)?)));
+        all.filter(move |(it, _)| it.group() % parts == part)
+    }
+
+    /// The same, each with the next of the `times`, and with those for one destination together. They are then counted as
+    /// one run, and find that destination's keys and tables in the cache.
+    pub fn grouped(
+        &mut self,
+        (part, parts): (usize, usize),
+        times: impl Iterator<Item = Time>,
+    ) -> impl Iterator<Item = (&mut [u8], Time)> {
+        let dated = self.frames(part, parts).zip(times).enumerate();
+        let mut all: SmallVec<[_; 8]> = dated
+            .map(|(place, ((it, bytes), time))| ((it.destination as u32, place as u32), bytes, time))
+            .collect();
+        all.sort_unstable_by_key(|it| it.0);
+        all.into_iter().map(|(_, bytes, time)| (bytes, time))
     }
 }

@@ -365,7 +365,7 @@ impl<'a> Worker<'a> {
         let turn = (self.reader.has_fragments() || plane.waiting.is_moving()).then_some(state);
         for (part, _, batch) in &mut batches {
             let times = DeviceTimes::spread(came.clone(), self.reader.count().div_ceil(parts));
-            let frames = self.reader.frames(*part, parts).zip(times);
+            let frames = self.reader.grouped((*part, parts), times);
             packets += self.forwarder.take_frames(plane, &mut batch.packets, came.start, frames);
         }
         drop(turn);
