@@ -14,9 +14,19 @@ const HOLES_OF_A_LANE: usize = 2;
 /// The ingress keeps the ticks of so many flows in each lane.
 const FLOWS_OF_A_LANE: usize = 32;
 
-/// The lanes in which a block has packets, in order.
+/// The lanes in which a block has packets, in order, and the set of their numbers.
 #[derive(Default)]
-pub(super) struct ByLane<T>(pub SmallVec<[(u8, T); 1]>);
+pub(super) struct ByLane<T>(pub SmallVec<[(u8, T); 1]>, Ticks);
+
+/// How many of a set are less than this number. A search of the list would miss the cache at each step.
+#[inline]
+fn rank(set: &Ticks, number: u8) -> usize {
+    let below = |(index, &word): (usize, &[u8; 8])| {
+        let others = u64::MAX.unbounded_shl(u32::from(number).saturating_sub(64 * index as u32));
+        (u64::from_le_bytes(word) & !others).count_ones() as usize
+    };
+    set.0.as_chunks().0.iter().enumerate().map(below).sum()
+}
 
 impl<T: Default> ByLane<T> {
     /// Calls `take` with the lane, the flow and the length of each run of one flow's packets.
@@ -24,10 +34,11 @@ impl<T: Default> ByLane<T> {
     fn for_each_run(&mut self, flows: &[FlowId], mut take: impl FnMut(&mut T, FlowId, usize)) {
         for run in flows.chunk_by(|a, b| a == b) {
             let lane = run[0].0 as u8;
-            let index = self.0.binary_search_by_key(&lane, |it| it.0).unwrap_or_else(|index| {
+            let index = rank(&self.1, lane);
+            if !self.1.contains(lane) {
+                self.1.insert(lane);
                 self.0.insert(index, (lane, T::default()));
-                index
-            });
+            }
             take(&mut self.0[index].1, run[0], run.len());
         }
     }
@@ -47,9 +58,8 @@ impl ArrivedLanes {
 
     /// The holes that would hold the most of their lane's packets come first.
     pub fn report(&self) -> Lanes {
-        let (mut delivered, mut holes) = (Ticks::default(), Vec::new());
+        let mut holes = Vec::new();
         for &(lane, (ticks, _)) in &self.0 {
-            delivered.insert(lane);
             let ticks = Vec::from_iter(ticks.iter());
             let mut own =
                 Vec::from_iter(ticks.iter().zip(ticks.iter().cycle().skip(1)).map(|(last, next)| {
@@ -63,7 +73,11 @@ impl ArrivedLanes {
         }
         holes.sort_by_key(|it| Reverse(it.0));
         let counts = self.0.iter().map(|(_, (_, count))| *count).collect();
-        Lanes { delivered, counts, holes: holes.into_iter().take(MOST_HOLES).map(|it| it.1).collect() }
+        Lanes {
+            delivered: self.1,
+            counts,
+            holes: holes.into_iter().take(MOST_HOLES).map(|it| it.1).collect(),
+        }
     }
 }
 
@@ -107,5 +121,20 @@ impl SentLanes {
                 }
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lanes_are_kept_in_order_and_each_counts_its_own_packets() {
+        let flows = Vec::from_iter((0..700_u32).map(|it| FlowId(it * it * it / 7)));
+        let mut lanes = SentLanes::default();
+        lanes.add(&flows, 0);
+        let packets = |lane: u8| flows.iter().filter(|it| it.0 as u8 == lane).count() as u32;
+        let expected = (0..=u8::MAX).map(|lane| (lane, packets(lane))).filter(|it| it.1 > 0);
+        assert!(lanes.0.iter().map(|(lane, it)| (*lane, it.packets)).eq(expected));
     }
 }
