@@ -109,10 +109,27 @@ impl Front {
 
 /// Fletcher's checksum of 64 bits, over what follows the covered words. Unlike UDP's, it also notices words that have
 /// changed places. No datagram is long enough for its sums to overflow.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Checksum {
     sum: u64,
     sum_of_sums: u64,
+}
+
+/// For each place in a block, adds up the words and their high halves, and then those sums. The sums of whole words wrap.
+/// The compiler uses vectors only while the sums are in memory, so this is never inlined.
+#[cfg(not(bpf))]
+#[inline(never)]
+fn sum_lanes(blocks: &[[[u8; 8]; 4]], [wholes, highs, sums_of_wholes, sums_of_highs]: &mut [[u64; 4]; 4]) {
+    let add = |sums: &mut [u64; 4], more: [u64; 4]| {
+        (0..4).for_each(|lane| sums[lane] = sums[lane].wrapping_add(more[lane]));
+    };
+    for block in blocks {
+        let words = block.map(u64::from_le_bytes);
+        add(wholes, words);
+        add(highs, words.map(|it| it >> 32));
+        add(sums_of_wholes, *wholes);
+        add(sums_of_highs, *highs);
+    }
 }
 
 impl Checksum {
@@ -120,6 +137,27 @@ impl Checksum {
     pub fn add(&mut self, half_word: u32) {
         self.sum = self.sum.wrapping_add(half_word.into());
         self.sum_of_sums = self.sum_of_sums.wrapping_add(self.sum);
+    }
+
+    /// That of these words. Adding them one by one would wait for each sum, so this sums every eighth half apart, which the
+    /// compiler does in vectors.
+    #[cfg(not(bpf))]
+    pub fn of(words: &[[u8; 8]]) -> Self {
+        let (blocks, rest) = words.as_chunks::<4>();
+        let mut sums = [[0; 4]; 4];
+        sum_lanes(blocks, &mut sums);
+        let [wholes, highs, sums_of_wholes, sums_of_highs] = sums;
+        let mut checksum = Self::default();
+        for lane in 0..4 {
+            let both = |whole: u64, high: u64| whole.wrapping_sub(high << 32) + high;
+            let sum = both(wholes[lane], highs[lane]);
+            checksum.sum += sum;
+            // A half is in one sum fewer for each that comes before it in its block.
+            checksum.sum_of_sums +=
+                8 * both(sums_of_wholes[lane], sums_of_highs[lane]) - 2 * lane as u64 * sum - highs[lane];
+        }
+        rest.as_flattened().as_chunks().0.iter().for_each(|&half| checksum.add(u32::from_le_bytes(half)));
+        checksum
     }
 
     /// Takes back so many words of zeros, which were the last to be added.

@@ -47,9 +47,7 @@ pub fn frame_hop(out: &mut Vec<u8>, key: &HopKey, is_last: bool, write: impl FnO
 /// A message's covered words, and the checksum of what follows them.
 fn split(front: Front, message: &mut [u8]) -> (&mut [[u8; 8]], Checksum) {
     let (covered, rest) = message[FRONT..].as_chunks_mut().0.split_at_mut(front.covered.into());
-    let mut checksum = Checksum::default();
-    rest.as_flattened().as_chunks().0.iter().for_each(|&half| checksum.add(u32::from_le_bytes(half)));
-    (covered, checksum)
+    (covered, Checksum::of(rest))
 }
 
 /// Masks and unmasks the messages of one secret, and keeps no counter or window. It is for the lab, which stands in the middle

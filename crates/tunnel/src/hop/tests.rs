@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use neap_bpf::hop::COUNTERS;
+use neap_bpf::hop::{COUNTERS, Checksum};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -98,6 +98,17 @@ fn messages_match_the_published_test_vectors_and_a_key_ends_with_its_counters() 
     assert_eq!(sealed(&key, false, &datagram()), None);
     key.take_back();
     assert_eq!(sealed(&key, false, &datagram()), None);
+}
+
+#[test]
+fn a_checksum_that_is_summed_in_vectors_is_that_of_one_half_after_another() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let random = Vec::<[u8; 8]>::from_iter((0..200).map(|_| rng.random()));
+    for words in (0..=random.len()).map(|count| &random[..count]).chain([&[[0xff; 8]; 8192][..]]) {
+        let mut slow = Checksum::default();
+        words.as_flattened().as_chunks().0.iter().for_each(|&half| slow.add(u32::from_le_bytes(half)));
+        assert!(Checksum::of(words) == slow, "{} words", words.len());
+    }
 }
 
 #[test]
