@@ -119,8 +119,9 @@ start_nebula() {
         fi
         [ -f "n$n.key" ] || nebula-cert sign -name "n$n" -ip "${own[n]}/16" -subnets "$behind"
         echo "{pki: {ca: ca.crt, cert: n$n.crt, key: n$n.key}, static_host_map: {$hosts}, routines: ${#routines[@]},
-               listen: {host: 0.0.0.0, port: 4242, read_buffer: 10485760, write_buffer: 10485760}, logging: {level: warning},
-               tun: {dev: nebula, mtu: 1400, tx_queue: 4096, unsafe_routes: [$routes]},
+               listen: {host: 0.0.0.0, port: 4242, read_buffer: 10485760, write_buffer: 10485760, udp_offloads: true},
+               logging: {level: warning},
+               tun: {dev: nebula, mtu: 1400, tx_queue: 4096, use_offloads: true, pin_threads: false, unsafe_routes: [$routes]},
                firewall: {default_local_cidr_any: true, inbound: $any, outbound: $any}}" >"nebula$n.yml"
         daemon "$n" nebula -config "nebula$n.yml"
     done

@@ -64,7 +64,7 @@ struct Arguments {
     /// Has each flow's sizes climb from the smallest to the largest in steps of this many bytes, again and again.
     #[arg(long)]
     step: Option<NonZero<usize>>,
-    /// Packets in each system call, all of the smallest size.
+    /// Packets in each system call, all of the smallest size. The receiver then takes many at once too, as QUIC does.
     #[arg(long, default_value_t = 1)]
     burst: u64,
 }
@@ -158,6 +158,8 @@ struct Player<'a> {
     flows: Vec<Flow>,
     receivers: BTreeMap<usize, UdpSocket>,
     epoll: Epoll,
+    /// Room for one read.
+    arrived: Vec<u8>,
     /// The labels of packets that were overtaken, and have not come since.
     missing: HashSet<u64>,
     counts: Counts,
@@ -179,6 +181,7 @@ impl<'a> Player<'a> {
             if let Entry::Vacant(place) = receivers.entry(receiver) {
                 let socket = &*place.insert(arguments.to[receiver].socket()?);
                 setsockopt(socket, sockopt::RcvBufForce, &(32 << 20))?;
+                setsockopt(socket, sockopt::UdpGroSegment, &(arguments.burst > 1))?;
                 epoll.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, receiver as u64))?;
             }
             let socket = sender.socket()?;
@@ -189,7 +192,17 @@ impl<'a> Player<'a> {
             flows.push(Flow { source: socket.local_addr()?, socket, receiver, sent: 0, expected: 0 });
         }
         let (missing, counts) = (HashSet::new(), Counts::default());
-        Ok(Self { arguments, rng, payloads, flows, receivers, epoll, missing, counts })
+        Ok(Self {
+            arguments,
+            rng,
+            payloads,
+            flows,
+            receivers,
+            epoll,
+            arrived: vec![0; 1 << 16],
+            missing,
+            counts,
+        })
     }
 
     fn may_send(&self, elapsed_s: f64) -> bool {
@@ -234,16 +247,20 @@ impl<'a> Player<'a> {
     }
 
     fn receive(&mut self) -> Result<()> {
-        let (mut events, mut buffer) = ([EpollEvent::empty(); 64], [0; 1500]);
+        let (mut events, mut buffer) = ([EpollEvent::empty(); 64], std::mem::take(&mut self.arrived));
+        let stride = if self.arguments.burst > 1 { LABEL + self.payloads.smallest } else { buffer.len() };
         let ready = self.epoll.wait(&mut events, EpollTimeout::ZERO)?;
         for receiver in events[..ready].iter().map(|event| event.data() as usize) {
             while let Ok((size, source)) = self.receivers[&receiver].recv_from(&mut buffer) {
-                match self.check(receiver, source, &buffer[..size]) {
-                    Some(()) => self.counts.received += 1,
-                    None => self.counts.wrong += 1,
+                for payload in buffer[..size].chunks(stride) {
+                    match self.check(receiver, source, payload) {
+                        Some(()) => self.counts.received += 1,
+                        None => self.counts.wrong += 1,
+                    }
                 }
             }
         }
+        self.arrived = buffer;
         Ok(())
     }
 
