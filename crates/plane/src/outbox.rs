@@ -65,14 +65,6 @@ impl LinkBuffer {
             self.starts.push(before);
             return self.bytes.len() - before;
         }
-        // Full bundles are padded to one size, so that they leave as one run.
-        if let Some((bundle, tos)) = self.bundle.take_if(|it| it.1 == tos) {
-            let with_tag = self.bytes.len() - bundle.size() + self.bundle_limit + 16;
-            tunnel.note_size(self.bundle_limit);
-            secure::end_frame(&mut self.bytes, bundle.size());
-            self.bytes.resize(with_tag, 0);
-            self.extend_runs(tunnel, tos);
-        }
         self.close_bundle(tunnel);
         self.starts.push(self.bytes.len());
         secure::begin_frame(&mut self.bytes);
