@@ -109,6 +109,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 ## The daemon
 
 - [The policy as the fleet's directory](the-directory.md): visits, changes, and revoked keys
+- [Servers that join by a token](pools.md): generations, blocks, and why no disk is trusted
 - [Keys from end to end](keys-from-end-to-end.md): no notices, restarts, and turning sealing on
 - [Tunnels that are found](found-tunnels.md): shortest first, taking turns, and Neap's own doing
 - [Giving packets their rules about paths](rules-at-the-edge.md): names in the header, and shared prefixes

@@ -43,6 +43,7 @@ impl Config {
             encryption,
             peers,
             seeds,
+            seat,
             directed_peers: _,
             policy_keys,
             sealed,
@@ -54,6 +55,7 @@ impl Config {
         } = self;
         let fixed = [
             ("id", *id != old.id),
+            ("seat", *seat != old.seat),
             ("device", *device != old.device),
             ("listen_port", encryption.port != old.encryption.port),
             ("transit", *transit != old.transit),

@@ -93,6 +93,8 @@ pub struct Config {
     pub peers: Vec<PeerConfig>,
     /// A file that has a list of them, even an empty one, leaves its encrypted tunnels to the policy's directory.
     pub seeds: Option<Vec<Seed>>,
+    /// What a gateway has given the node, if it is a member of a pool. Its id then comes from the gateways at each start.
+    pub seat: Option<String>,
     /// How many of the `peers` only the directory tells of.
     pub directed_peers: usize,
     /// The keys whose policies this node accepts.
@@ -133,6 +135,10 @@ impl Config {
         self.id == NO_ID
     }
 
+    pub fn is_member(&self) -> bool {
+        self.seat.is_some()
+    }
+
     pub fn directory(&self) -> Option<&Directory> {
         self.policy.as_ref()?.directory.as_ref()
     }
@@ -146,6 +152,7 @@ impl Config {
     /// Whether this node is to get its networks from a policy, and has none that lists it.
     pub fn lacks_its_networks(&self) -> bool {
         self.follows_policy()
+            && !self.is_member()
             && !self.policy.as_ref().is_some_and(|policy| policy.nodes.contains_key(&self.id))
     }
 
@@ -191,6 +198,11 @@ impl Config {
 
     /// Why other nodes would make no tunnel to this one.
     pub fn directory_warning(&self) -> Option<String> {
+        if self.is_member() {
+            let is_gone = self.policy.as_ref()?.pool_of(self.id).is_none();
+            return is_gone
+                .then(|| "the policy no longer has this member's pool, so it gives it no tunnels".into());
+        }
         let Some(place) = self.directory()?.places.get(&self.id) else {
             return Some(format!(
                 "the policy has no node with the id {}, so it gives this one no tunnels",

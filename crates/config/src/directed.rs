@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use neap_core::NodeId;
+
 use crate::config::Config;
 use crate::numbering::{Network, accept_for};
 use crate::parse_peers::MAX_PEERS;
@@ -12,7 +14,8 @@ impl Config {
     /// Gives a file that has no id the one under which the policy lists its key, or else its name, with its addresses and
     /// its role. These cannot change under a running daemon, so this is done when the file is read, and not for each new policy.
     pub(crate) fn completed_by(&self, policy: &Policy) -> Option<Self> {
-        let (name, directory) = (self.name.to_lowercase(), policy.directory.as_ref()?);
+        let (name, directory) =
+            (self.name.to_lowercase(), policy.directory.as_ref().filter(|_| !self.is_member())?);
         let by_name = || policy.nodes.iter().find(|(_, it)| it.name.to_lowercase() == name).map(|it| *it.0);
         let id = self
             .encryption
@@ -20,14 +23,20 @@ impl Config {
             .as_ref()
             .and_then(|it| directory.node_with_key(&it.public))
             .or_else(by_name)?;
-        let (member, place) = (policy.nodes.get(&id)?, directory.places.get(&id)?);
+        let transit = self.transit && directory.places.get(&id)?.transit;
+        Some(Self { transit, ..self.numbered_as(policy, id) })
+    }
+
+    /// The file with this id, and with the addresses that the policy has for that.
+    pub(crate) fn numbered_as(&self, policy: &Policy, id: NodeId) -> Self {
+        let further = policy.nodes.get(&id).into_iter().flat_map(|it| &it.addresses);
         let networks = policy.origins.by_id.iter().map(|&it| Network::new(it, policy.nodes.keys().copied()));
         let networks = Vec::from_iter(networks);
-        let given = networks.iter().filter_map(|it| it.host(id).ok()).chain(member.addresses.iter().copied());
-        let mut config = Self { id, transit: self.transit && place.transit, ..self.clone() };
+        let given = networks.iter().filter_map(|it| it.host(id).ok()).chain(further.copied());
+        let mut config = Self { id, ..self.clone() };
         config.addresses.extend(given.filter(|it| self.addresses.iter().all(|own| own.addr() != it.addr())));
         config.filter.accept = config.filter.accept.or_else(|| accept_for(&networks));
-        Some(config)
+        config
     }
 
     /// Follows the directory, if the policy has one that lists this node.
@@ -36,6 +45,11 @@ impl Config {
     /// nor holds on to a tunnel or a key that has been removed. Interfaces are the host's own, and stay.
     pub(crate) fn follow_directory(&mut self, policy: &Policy) {
         let (Some(directory), me) = (&policy.directory, self.id) else { return };
+        if let Some(pool) = policy.pool_of(me).filter(|_| self.is_member()) {
+            self.site.clone_from(&pool.site);
+            self.peers = pool.gateways.iter().filter_map(|&it| policy.found_peer(it)).collect();
+            self.directed_peers = self.peers.len();
+        }
         let Some(place) = directory.places.get(&me) else { return };
         self.site.clone_from(&place.site);
         let listed = policy.legs(|node| node == me).map(|it| it.peer).filter(|it| self.can_have(it));

@@ -11,6 +11,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use boringtun::x25519;
 use curve25519_dalek::MontgomeryPoint;
 use neap_api::text::Plain;
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 /// The characters of a key before its `=`.
@@ -21,8 +22,15 @@ fn decode(text: &str) -> Option<[u8; 32]> {
     bytes[..].try_into().ok()
 }
 
-/// Blanks all that looks like a key, since a private one may have been pasted anywhere.
+/// A pool's token begins like this.
+pub const TOKEN_PREFIX: &str = "neap_token_";
+
+/// Blanks all that looks like a key or a token, since a secret may have been pasted anywhere.
 pub fn hide_keys(text: &str) -> String {
+    let mut parts = text.split(TOKEN_PREFIX);
+    let is_digit = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
+    let first = parts.next().unwrap_or_default().to_owned();
+    let text = parts.fold(first, |text, part| text + "(a token)" + part.trim_start_matches(is_digit));
     let hide = |part: &str| {
         let word = part.trim_end_matches('=');
         let before = word.trim_end_matches(|c: char| c.is_ascii_alphanumeric() || "+/".contains(c));
@@ -32,7 +40,8 @@ pub fn hide_keys(text: &str) -> String {
     text.split_inclusive('=').map(hide).collect()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct PublicKey(pub [u8; 32]);
 
 impl PublicKey {
@@ -54,6 +63,20 @@ impl PublicKey {
 impl fmt::Display for PublicKey {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str(&BASE64_STANDARD.encode(self.0))
+    }
+}
+
+impl TryFrom<String> for PublicKey {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        Self::parse_signed(&text).ok_or("that is no key")
+    }
+}
+
+impl From<PublicKey> for String {
+    fn from(key: PublicKey) -> Self {
+        key.to_string()
     }
 }
 

@@ -34,4 +34,4 @@ pub use self::parse_peers::MAX_PEERS;
 pub use self::peer::{Bind, Encryption, Endpoint, PeerConfig, PeerKind, Seed};
 pub use self::settings::Settings;
 pub use self::source::Error;
-pub use self::values::prefix;
+pub use self::values::{duration, node_name, prefix};

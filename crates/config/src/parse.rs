@@ -78,6 +78,7 @@ struct RawConfig {
     #[serde(default)]
     peer: Vec<Spanned<RawPeer>>,
     seed: Option<Vec<RawSeed>>,
+    seat: Option<String>,
     #[serde(default)]
     class: Vec<Spanned<RawClass>>,
     #[serde(default)]
@@ -200,6 +201,9 @@ impl Source<'_> {
         let name =
             self.check("name", &raw.name.ok_or_else(|| missing("name", "\"fra-01\""))?, |n| node_name(n))?;
         let id = match &raw.id {
+            Some(id) if raw.seat.is_some() => {
+                return self.check("id", id, |_| Err("is for the pool's gateways to give; remove it".into()));
+            }
             Some(id) => NodeId(self.check("id", id, within(1..=u16::MAX))?),
             None if raw.seed.is_some() => NO_ID,
             None => return Err(missing("id", "1")),
@@ -247,7 +251,7 @@ impl Source<'_> {
             exit_check: self.exit_check(&raw.exit_check)?,
             mtu: mtu.unwrap_or(DEFAULT_MTU),
             is_mtu_set: mtu.is_some(),
-            transit: raw.transit.unwrap_or(true),
+            transit: raw.transit.unwrap_or(true) && raw.seat.is_none(),
             drained: raw.drained,
             xdp: raw.xdp.map_or(Ok(false), |it| self.check("xdp", &it, xdp))?,
             busy_poll: raw.busy_poll,
@@ -264,6 +268,7 @@ impl Source<'_> {
             change_log: file("change_log", raw.change_log)?,
             peers: self.peers(&raw.peer, &device)?,
             seeds: raw.seed.map(|seeds| seeds.iter().map(|it| self.seed(it)).collect()).transpose()?,
+            seat: raw.seat,
             directed_peers: 0,
             device,
             policy_keys,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ipnet::IpNet;
-use neap_core::MAX_PREFIXES;
+use neap_core::{MAX_PREFIXES, NodeId};
 use neap_packet::Class;
 
 use crate::config::{Config, NARROW_MTU};
@@ -31,8 +31,13 @@ impl Settings {
     /// The settings after a reload.
     pub fn with_file(&self, mut file: Config) -> Self {
         let running = &self.in_force;
+        // A member may have been given another seat than the one in its file.
+        file.seat = file.seat.map(|own| running.seat.clone().unwrap_or(own));
         if file.lacks_id() {
-            let completed = running.policy.as_ref().and_then(|policy| file.completed_by(policy));
+            let completed = running.policy.as_ref().and_then(|policy| match file.is_member() {
+                true => Some(file.numbered_as(policy, running.id)),
+                false => file.completed_by(policy),
+            });
             let Config { id, addresses, transit, .. } = Config::clone(&self.file);
             file = completed.unwrap_or(Config { id, addresses, transit, ..file });
         }
@@ -67,6 +72,13 @@ impl Settings {
             Some(file) => Self::join(file.into(), policy, None),
             None => Self::fitted(Config::clone(&self.in_force), self.file, None),
         }
+    }
+
+    /// The settings that a member starts with once it has been given this id and seat. There are none until it has a policy.
+    pub fn seated(&self, id: NodeId, seat: String) -> Option<Self> {
+        let policy = self.in_force.policy.clone()?;
+        let file = Config { seat: Some(seat), ..self.file.numbered_as(&policy, id) };
+        Some(Self::join(file.into(), Some(policy), None))
     }
 
     /// Reads a policy as it travels, for [`Self::with_policy`].

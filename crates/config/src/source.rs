@@ -158,6 +158,7 @@ fn remedy(line: &str, message: &str) -> Option<&'static str> {
         () if wants_list && line.trim_start().starts_with("[tenant") => {
             "double the brackets, as in [[tenant]]"
         }
+        () if wants_list && line.trim_start().starts_with("[pool") => "double the brackets, as in [[pool]]",
         () if wants_list && line.trim_start().starts_with("[seed") => "double the brackets, as in [[seed]]",
         () if wants_list && line.trim_start().starts_with('[') => "double the brackets, as in [[peer]]",
         () if wants_list => "put the value in brackets, as in [\"a\", \"b\"]",

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use ipnet::IpNet;
+use jiff::{SignedDuration, SpanRelativeTo};
 use neap_core::{MAX_NAME, NodeId, Rate};
 use neap_packet::is_routable;
 
@@ -13,6 +14,12 @@ pub fn within(range: RangeInclusive<u16>) -> impl Fn(&i64) -> Result<u16, String
         let number = u16::try_from(number).ok().filter(|number| range.contains(number));
         number.ok_or_else(|| format!("is out of range; use {} to {}", range.start(), range.end()))
     }
+}
+
+/// A time with its unit, as in "90s", "10min" or "30d". A day has 24 hours.
+pub fn duration(text: &str) -> Option<SignedDuration> {
+    let span: jiff::Span = text.trim().to_lowercase().parse().ok()?;
+    span.to_duration(SpanRelativeTo::days_are_24_hours()).ok()
 }
 
 /// An id that is the key of a table.

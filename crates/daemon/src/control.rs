@@ -12,7 +12,7 @@ use neap_api::control::Answer;
 use neap_core::Time;
 use neap_history::{Archive, Writer};
 use neap_node::saved::Saved;
-use neap_node::{Asker, ClientId, Input, Node, Now, Output, Start};
+use neap_node::{Asker, ClientId, Input, Node, Now, Output, SeatEnd, Start};
 use neap_plane::{Plane, Unsent};
 use neap_relay::Director;
 use neap_sys as sys;
@@ -58,6 +58,7 @@ pub struct ControlThread {
     /// The node has asked for a save, and has not been told that it is over.
     is_saving: bool,
     has_exited: bool,
+    seat_end: Option<SeatEnd>,
     lag: ReadingLag,
 }
 
@@ -105,6 +106,7 @@ impl ControlThread {
             last_client: ClientId(0),
             is_saving: false,
             has_exited: false,
+            seat_end: None,
             lag: ReadingLag::default(),
         };
         thread.carry_out_first();
@@ -125,8 +127,8 @@ impl ControlThread {
         }
     }
 
-    /// Runs until the node has left the network, or another thread fails.
-    pub fn run(mut self) -> anyhow::Result<()> {
+    /// Runs until the node has left the network, or another thread fails. Says how a member's seat has ended, if it has.
+    pub fn run(mut self) -> anyhow::Result<Option<SeatEnd>> {
         let mut inputs = Inputs::default();
         while !self.has_exited {
             self.io.inbox.wait(self.node.deadline(), self.io.relay.relay());
@@ -140,7 +142,7 @@ impl ControlThread {
         self.io.store.wait_until_idle(LAST_WRITE);
         // Packets wait for the exit, which frees a large node's memory far sooner than dropping it would.
         std::mem::forget(self.node);
-        Ok(())
+        Ok(self.seat_end)
     }
 
     /// Answers the questions that only read, ahead of all work on routes.
@@ -299,6 +301,7 @@ impl ControlThread {
                 self.history_reader.ask(query.about, reply_to);
             }
             Output::CheckPolicy(packed) => self.io.kernel.check_policy(packed),
+            Output::SeatEnded(end) => self.seat_end = Some(end),
             Output::Exit(handover) => {
                 let _ = (&self.io.notes.handover).write_all(&handover);
                 self.has_exited = true;

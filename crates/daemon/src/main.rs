@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::{CommandFactory, Parser};
 use neap_cli::check::exit_status;
 use neap_cli::io::{File, complain, print, warn};
@@ -23,6 +24,8 @@ enum Command {
     },
     /// Remove the seal, and all of Neap's routes, rules and devices. Overlay traffic then takes the default route
     Lift,
+    /// Join a pool by a token: make this server's key, get its id, and write its configuration
+    Join(neap::JoinArgs),
     #[command(flatten)]
     Operator(neap_cli::Command),
     /// Print completions for a shell
@@ -36,7 +39,7 @@ enum Command {
 }
 
 fn execute(command: Command) -> anyhow::Result<()> {
-    if let Command::Operator(_) = command {
+    if let Command::Operator(_) | Command::Join(_) = command {
         // Several of these read or make a key. Most users may lock no memory, and the commands must work for them too.
         let _ = neap::lock_memory();
     }
@@ -45,11 +48,13 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Guard { hold: true, .. } => neap::hold(),
         Command::Guard { file, .. } => neap::guard(&file.config),
         Command::Lift => neap::lift(),
+        Command::Join(args) => neap::join(&args),
         Command::Operator(neap_cli::Command::Check(file)) => {
             // The check itself reports a file that cannot be loaded.
-            let advice =
-                neap_config::Config::load(&file.config).into_iter().flat_map(|it| neap_host::advice(&it));
-            advice.flatten().for_each(warn);
+            if let Ok(config) = neap_config::Config::load(&file.config) {
+                neap::check_seat(&config).with_context(|| file.config.display().to_string())?;
+                neap_host::advice(&config).into_iter().flatten().for_each(warn);
+            }
             neap_cli::execute(neap_cli::Command::Check(file))
         }
         Command::Operator(command) => neap_cli::execute(command),

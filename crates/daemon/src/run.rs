@@ -13,6 +13,7 @@ use neap_api::text::Plain;
 use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT, PeerConfig, PeerKind};
 use neap_history::Archive;
 use neap_io::socket::{self, Device, Sockets};
+use neap_node::SeatEnd;
 use neap_plane::{Plane, Snapshot, Unsent};
 use neap_relay::{Attachments, Director, Loader, Room};
 
@@ -21,6 +22,7 @@ use crate::control::{Channels, ControlThread};
 use crate::inbox::{Command, Inbox};
 use crate::keeper;
 use crate::kernel::{self, KernelThread, LastRun};
+use crate::member;
 use crate::server::{self, Claim, Daemon};
 use crate::state::Store;
 use crate::sweep;
@@ -44,9 +46,10 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         process::abort();
     }));
 
-    let _log = crate::log::start();
+    let log = crate::log::start();
     crate::swap::protect(&own);
-    let Some(settings) = crate::waiting::settings(own)? else { return Ok(()) };
+    let settings = if own.is_member() { member::settings(own) } else { crate::waiting::settings(own) };
+    let Some(settings) = settings? else { return Ok(()) };
     let config = settings.in_force.clone();
     let (_claim, listener) = control_socket(&config)?.unzip();
     let sockets = Sockets::bind().map(Arc::new).with_context(|| {
@@ -117,14 +120,21 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let (unsent, shared) = (unsent.map(|unsent| Unsent { frames, ..unsent }), plane.clone());
     let unfiltered = neap_host::Unfiltered::default();
     let device = device.join_udp_while(move || unfiltered.is_so());
-    spawn("forward", &inbox, move |_| socket::run(shared, sockets, relay, device, unsent, config.busy_poll))?;
+    let busy_poll = config.busy_poll;
+    spawn("forward", &inbox, move |_| socket::run(shared, sockets, relay, device, unsent, busy_poll))?;
     let shared = plane.clone();
     thread::Builder::new().name("stand-in".into()).spawn(move || crate::stand_in::run(&shared))?;
     spawn("state", &inbox, move |_| store.keep_saving())?;
     let shared = plane.clone();
     spawn("kernel", &inbox, move |_| kernel_thread.run(take_over, &shared))?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon, &plane)?))?;
-    control.run()
+    let Some(end) = control.run()? else { return Ok(()) };
+    member::note(&config, Some(end));
+    if end == SeatEnd::Left || crate::stop::has_begun() {
+        return Ok(());
+    }
+    drop(log);
+    Err(member::start_anew())
 }
 
 /// Gives the TUN device, and what else the last run has left. That has a device only if it could not be given this name.

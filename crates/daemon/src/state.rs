@@ -269,6 +269,8 @@ mod tests {
             anycast: serde_json::from_str(anycast).unwrap(),
             drained: true,
             silent_peers: ["lon".into()].into(),
+            roll: serde_json::from_str(r#"[{"row": [9, 1800000000000, 500, false], "seat": "AA=="}]"#)
+                .unwrap(),
             far_ends: SavedFarEnds {
                 unexplained: Default::default(),
                 tenant_use: serde_json::from_str(r#"{"flows": [[["10.1.0.1", "10.5.0.1"], 7]]}"#).unwrap(),

@@ -2,22 +2,14 @@
 //!
 //! All that a daemon does rests on its id, so none runs until then. This only visits the seeds, and watches `state_dir`.
 
-use std::collections::BTreeSet;
-use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
-use std::time::Duration;
-
 use anyhow::Context;
 use neap_api::text::Plain;
 use neap_config::{Config, Settings, fleet};
 use neap_node::Visits;
-use neap_packet::path::{LISTENING, Path, mapped, unmapped};
 use neap_tunnel::HandshakeGuard;
-use socket2::{Domain, Socket, Type};
 
+use crate::visiting::VisitSocket;
 use crate::{policy_file, stop};
-
-/// The longest that a stop, or a policy in `state_dir`, goes unnoticed.
-const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Gives the settings to start with, or nothing if the daemon is told to stop first.
 pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
@@ -32,25 +24,16 @@ pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
     let name = Plain(&file.name);
     tracing::info!("waiting for a policy that lists {name}: from a seed, or as fleet.policy in state_dir");
     let port = file.encryption.port;
-    let socket = listen(port)
+    let mut socket = VisitSocket::bind(port)
         .with_context(|| format!("listen_port: cannot listen on UDP port {port}; choose a free one"))?;
     let mut guard = HandshakeGuard::new(file.encryption.key.clone().context("seeds need a private key")?);
-    let (mut visits, mut buffer, mut unreachable) = (Visits::default(), [0; 2048], BTreeSet::new());
+    let mut visits = Visits::default();
     while settings.in_force.lacks_id() {
         if stop::has_begun() {
             return Ok(None);
         }
         visits.advance(neap_sys::now(), &guard, &settings.in_force, &Default::default());
-        for (message, path) in visits.take_outbox() {
-            if let Err(error) = socket.send_to(&message, SocketAddr::from(path.remote))
-                && unreachable.insert(path.remote)
-            {
-                tracing::warn!("cannot call {}, and will go on trying: {error}", unmapped(path.remote));
-            }
-        }
-        if let Ok((size, from)) = socket.recv_from(&mut buffer)
-            && let Some(message) = guard.mac_filter.visit(Path::to(mapped(from), LISTENING), &buffer[..size])
-        {
+        if let Some(message) = socket.exchange(&mut visits, &guard) {
             visits.receive(neap_sys::now(), &mut guard, &settings.in_force, &message);
         }
         if let Some(fetch) = visits.take_fetched() {
@@ -68,14 +51,4 @@ pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
         }
     }
     Ok(Some(settings))
-}
-
-fn listen(port: u16) -> std::io::Result<UdpSocket> {
-    let socket = Socket::new(Domain::IPV6, Type::DGRAM, None)?;
-    socket.set_only_v6(false)?;
-    // Like a tunnel's datagrams, these must pass the guards that the last run has left, as on an exit's client.
-    socket.set_mark(neap_sys::udp::MARK)?;
-    socket.set_read_timeout(Some(LOOK_EVERY))?;
-    socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)).into())?;
-    Ok(socket.into())
 }

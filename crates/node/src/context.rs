@@ -7,8 +7,10 @@ use jiff::Timestamp;
 use neap_api::control::Answer;
 use neap_api::control::history::Named;
 use neap_config::Config;
-use neap_core::{DetourView, LinkId, NodeId, Router, Time};
+use neap_config::policy::Pool;
+use neap_core::{DetourView, LinkId, NodeId, Record, Router, Time};
 use neap_plane::Plane;
+use neap_pool::Roll;
 
 use crate::interface::{ClientId, HostRequest, Output};
 use crate::log::Log;
@@ -20,6 +22,8 @@ pub struct Context {
     pub router: Router,
     /// The nodes that have a route, as far as the router's events have been taken.
     pub routed: BTreeSet<NodeId>,
+    /// There is one if the policy has pools. Only [`Pools`](crate::pools::Pools) changes it.
+    pub roll: Option<Roll>,
     pub plane: Arc<Plane>,
     pub started: Time,
     /// The wall clock as of the present turn.
@@ -42,6 +46,24 @@ impl Context {
     /// Whether the node's record says that another uses its id.
     pub fn has_duplicate(&self, node: NodeId) -> bool {
         self.router.record(node).and_then(|record| record.roles).is_some_and(|roles| roles.has_duplicate)
+    }
+
+    pub fn pool_of(&self, node: NodeId) -> Option<&Pool> {
+        self.config.policy.as_ref()?.pool_of(node)
+    }
+
+    /// Whether the id is a pool's, and its last holder has left, has been revoked or has been silent for too long.
+    pub fn is_vacant(&self, node: NodeId) -> bool {
+        self.roll.as_ref().is_some_and(|it| it.has(node) && !it.is_present(node))
+    }
+
+    /// The node's record, unless its id is a pool's and the record is not from the holder of that id.
+    pub fn trusted_record(&self, node: NodeId) -> Option<&Record> {
+        let is_holders = |record: &Record| {
+            let seat = self.roll.as_ref().and_then(|it| it.seat(node)).zip(record.seat());
+            seat.is_some_and(|(seat, (shown, _))| seat.bytes() == shown && seat.pass.name == record.name)
+        };
+        self.router.record(node).filter(|it| self.pool_of(node).is_none() || is_holders(it))
     }
 
     pub fn name(&self, node: NodeId) -> String {

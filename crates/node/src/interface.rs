@@ -109,8 +109,19 @@ pub enum Output {
     QueryHistory(Box<HistoryQuery>),
     /// A neighbour's policy, still packed, for [`neap_config::Settings::with_policy`].
     CheckPolicy(Vec<u8>),
+    /// A member's seat has ended, and it is about to stop.
+    SeatEnded(SeatEnd),
     /// The last output. Its bytes are for the next run's [`Start::handover`].
     Exit(Vec<u8>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SeatEnd {
+    /// Its id is another's, so it must start again and get a new one.
+    Lost,
+    /// By `neap leave`.
+    Left,
 }
 
 /// What the node wants of its host. [`neap_host::Intent`] describes each.

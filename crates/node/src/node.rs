@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use neap_api::control::errand::{Carried, Errand};
+use neap_api::control::pools::Leaving;
 use neap_api::control::{Answer, PeerState, Reloaded, Request};
 use neap_config::Config;
 use neap_core::wire::Pause;
@@ -21,6 +22,7 @@ use crate::interface::{Asker, ClientId, HistoryQuery, HistoryQuestion, Input, No
 use crate::key_work::Done;
 use crate::peers::Peers;
 use crate::policy::Policies;
+use crate::pools::Pools;
 use crate::prefixes::Prefixes;
 use crate::records::{Records, Sla};
 use crate::restart::{CatchingUp, Handover, Restarts, Shutdown, Startup, ToRemember};
@@ -49,6 +51,7 @@ pub struct Node {
     sealing: Sealing,
     finding: Finding,
     rules: Rules,
+    pools: Pools,
     drains: Drains,
     startup: Startup,
     shutdown: Shutdown,
@@ -83,10 +86,11 @@ impl Node {
         plane.traffic.classes.configure(&config.classes);
         plane.traffic.wishes.set_bell(plane.bell());
         let (routed, log, out) = Default::default();
-        let mut cx = Context { config, router, routed, plane, started: now, wall, log, out };
+        let mut cx = Context { config, router, routed, roll: None, plane, started: now, wall, log, out };
         let peers = Peers::new(device, saved.peers.clone());
         let mut handover = handover.and_then(Handover::parse);
         let mut node = Self {
+            pools: Pools::new(&mut cx, now, std::mem::take(&mut saved.roll)),
             sla: Sla::new(
                 &mut cx,
                 now,
@@ -125,6 +129,8 @@ impl Node {
             cx,
         };
         node.host.update(facts);
+        let members = node.pools.take_changed(&mut node.cx);
+        node.sealing.follow_members(&node.cx, now, &members);
         node.follow_config(now);
         // The keeper has the connections for only a few seconds.
         if handover.is_none() && connections.is_some() {
@@ -164,6 +170,7 @@ impl Node {
             self.policies.deadline(),
             self.sealing.deadline(),
             self.rules.deadline(),
+            self.pools.deadline(&self.cx),
             if self.shutdown.has_begun() { Time::NEVER } else { self.finding.deadline() },
             self.startup.deadline(&self.cx),
             self.shutdown.deadline(self.last_turn),
@@ -246,6 +253,11 @@ impl Node {
             return;
         }
         self.policies.advance(&mut self.cx, now, &mut self.peers);
+        self.pools.advance(&mut self.cx, now, &mut self.peers, &mut self.policies.visits);
+        if self.pools.must_stop(&self.cx, now) {
+            self.stop(now);
+        }
+        self.follow_members(now);
         self.find(now);
         self.cx.router.advance(now, &self.cx.plane.meters(now, self.peers.meters()));
         self.startup.advance(&mut self.cx, now, &self.peers);
@@ -258,6 +270,7 @@ impl Node {
             None => {}
         }
         self.take_events(now);
+        self.follow_members(now);
         if self.peers.tend(&mut self.cx, now, &self.prefixes, |link| self.restarts.pauses.contains(link)) {
             self.next_save = now;
         }
@@ -322,13 +335,30 @@ impl Node {
     }
 
     fn take_visit(&mut self, now: Time, message: &VisitMessage) {
-        let Self { cx, peers, policies, finding, prefixes, .. } = self;
-        if let Some(heard) =
-            policies.take_visit(cx, now, peers, message).filter(|_| !self.shutdown.has_begun())
-        {
+        let Self { cx, peers, policies, finding, prefixes, pools, .. } = self;
+        let heard = policies.take_visit(cx, now, peers, message).filter(|_| !self.shutdown.has_begun());
+        if let Some((heard, frame)) = heard.as_ref().and_then(|it| Some((it, it.for_pool()?))) {
+            pools.take_visit(cx, now, &mut policies.visits, heard, frame);
+            policies.send_visits(cx);
+        } else if let Some(heard) = heard {
             finding.hear(cx, now, prefixes, &mut policies.visits, heard);
             // The far end of a new tunnel calls right behind its answer.
             self.find(now);
+        }
+    }
+
+    /// Has the prefixes, the keys and a gateway's peers follow the roll.
+    fn follow_members(&mut self, now: Time) {
+        let changed = self.pools.take_changed(&mut self.cx);
+        if changed.is_empty() {
+            return;
+        }
+        changed.iter().for_each(|&node| self.prefixes.record_changed(&mut self.cx, now, node));
+        changed.iter().filter(|&&it| self.cx.is_vacant(it)).for_each(|&node| self.records.forget(node));
+        self.sealing.follow_members(&self.cx, now, &changed);
+        if self.pools.concern_own(&self.cx, &changed) && !self.shutdown.has_begun() {
+            self.follow_peers(now);
+            self.note_peers(now);
         }
     }
 
@@ -370,6 +400,7 @@ impl Node {
         self.policies.enforce_tenants(&self.cx, &config);
         self.cx.plane.traffic.classes.configure(&config.classes);
         self.cx.config = config;
+        self.pools.follow_config(&mut self.cx, now);
         self.sealing.reconfigure(&self.cx, now);
         self.follow_config(now);
         self.note_peers(now);
@@ -393,7 +424,8 @@ impl Node {
 
     fn follow_peers(&mut self, now: Time) {
         let found = self.finding.peers(&self.cx.config);
-        let difference = self.peers.match_config(&mut self.cx, now, found);
+        let members = self.pools.peers(&self.cx);
+        let difference = self.peers.match_config(&mut self.cx, now, found, members);
         if !difference.leaving.is_empty() {
             self.remove_peers(now, &difference.leaving);
         }
@@ -435,6 +467,7 @@ impl Node {
             }
         }
         self.sla.wayless.mark(&mut record, &self.host.faults.wayless);
+        self.pools.mark(&mut record);
         self.prefixes.announce(&mut self.cx, now, record);
     }
 
@@ -457,11 +490,12 @@ impl Node {
     }
 
     fn take_events(&mut self, now: Time) {
-        let Self { cx, peers, prefixes, restarts, records, .. } = self;
+        let Self { cx, peers, prefixes, restarts, records, pools, .. } = self;
         while let Some(event) = cx.router.poll_event() {
             records.event(cx, now, peers, &event);
             match event {
                 Event::Record(node) => {
+                    pools.hear(cx, node);
                     prefixes.record_changed(cx, now, node);
                     restarts.record_changed(cx, now, node);
                     self.sealing.record_changed(cx, now, node);
@@ -488,6 +522,7 @@ impl Node {
                         None => cx.routed.remove(&dest),
                     };
                     if has_come_or_gone {
+                        pools.hear(cx, dest);
                         prefixes.reach_changed(cx, now, dest);
                         self.sla.far_ends.reach_changed(cx, now, dest);
                         restarts.review(cx, now, dest);
@@ -588,6 +623,7 @@ impl Node {
     }
 
     fn save(&mut self, now: Time, is_last: bool) {
+        self.pools.remember(&mut self.cx);
         self.peers.remember(&mut self.cx, now);
         self.prefixes.remember_connections(&mut self.cx, is_last);
         self.cx.out.save();
@@ -612,7 +648,9 @@ impl Node {
 /// Clients' requests, and other nodes' errands.
 impl Node {
     fn view(&self) -> View<'_> {
-        let Self { cx, peers, prefixes, policies, sealing, finding, rules, host, records, sla, .. } = self;
+        let Self {
+            cx, peers, prefixes, policies, sealing, finding, rules, pools, host, records, sla, ..
+        } = self;
         View {
             cx,
             peers,
@@ -621,6 +659,7 @@ impl Node {
             sealing,
             finding,
             rules,
+            pools,
             host,
             records,
             sla,
@@ -653,6 +692,10 @@ impl Node {
                 self.drain(now, peer.as_deref(), wish)
             }
             Request::Forget { node } => self.forget(now, node.trim()).unwrap_or_else(Answer::refused),
+            Request::Leave => self.pools.leave(&mut self.cx, now).map_or_else(Answer::refused, |()| {
+                self.announce_roles(now);
+                Answer::Leaving(Leaving { is_heard: !self.cx.routed.is_empty() })
+            }),
             Request::Reload => {
                 self.prefixes.hurry();
                 self.publish(now);
@@ -749,6 +792,7 @@ impl Node {
                     .node()
                     .and_then(|far| self.finding.meet(&mut self.cx, now, &self.peers, far, (address, time))),
             ),
+            Errand::Roll { pool, from } => Answer::Roll(Pools::page(&self.cx, &pool, from)),
             Errand::Known => Answer::Known(self.view().known_ids()),
             Errand::Suspects => Answer::Suspects(self.view().suspects()),
             Errand::Turn { drain, seconds } => {

@@ -189,6 +189,8 @@ pub struct HandshakeGuard {
     pub(super) key_offers: RateLimit,
     /// The visits that are answered, which take the control thread about a fiftieth of its time at this rate.
     pub(super) visits: RateLimit,
+    /// A pool's gateway answers so many more, since a hundred servers may join at once.
+    pub(super) more_visits: RateLimit,
 }
 
 impl HandshakeGuard {
@@ -207,6 +209,7 @@ impl HandshakeGuard {
             has_aes: neap_cipher::has_aes(),
             key_offers: RateLimit::new(100, Span::millis(2)),
             visits: RateLimit::new(20, Span::millis(10)),
+            more_visits: RateLimit::new(100, Span::millis(5)),
             tag: getrandom::u32().unwrap_or_default(),
             run: getrandom::u64().unwrap_or_default(),
             key,

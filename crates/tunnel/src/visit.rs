@@ -75,9 +75,12 @@ impl Visit {
         now: Time,
         number: u8,
         call: &VisitMessage,
+        is_gateway: bool,
     ) -> Option<(Self, Vec<u8>)> {
         let handshake = Handshake::parse(call.path, &call.bytes)?;
-        if !guard.allows_stranger(now, *call.path.remote.ip(), Evidence::None) || !guard.visits.allow(now) {
+        if !guard.allows_stranger(now, *call.path.remote.ip(), Evidence::None)
+            || !(guard.visits.allow(now) || is_gateway && guard.more_visits.allow(now))
+        {
             return None;
         }
         let Ok(Vetted::From(key)) = guard.identity().identify(&handshake) else { return None };

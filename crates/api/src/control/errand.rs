@@ -72,6 +72,8 @@ pub enum Errand {
     /// Proposes that the two call each other at this time, in wrapping microseconds of their virtual clocks. Each is seen at an
     /// address: this is the asker's, and the answer is the other's, or `null`.
     Meet { address: SocketAddr, time: u32 },
+    /// Who holds the ids of a pool, from this one on. Answered with a [`RollPage`](super::pools::RollPage).
+    Roll { pool: String, from: u16 },
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
     Turn { drain: String, seconds: u8 },
 }

@@ -13,6 +13,7 @@ pub mod found;
 pub mod history;
 pub mod metrics;
 pub mod policy;
+pub mod pools;
 pub mod reading;
 pub mod repair;
 mod request;
@@ -117,6 +118,12 @@ pub struct Status {
     /// Absent unless the policy has `[discover]`, or the node still has a found tunnel.
     #[serde(default)]
     pub found: Option<found::FoundStatus>,
+    /// Absent unless the node is a member of a pool.
+    #[serde(default)]
+    pub member: Option<pools::MemberStatus>,
+    /// The pools of which it is a gateway.
+    #[serde(default)]
+    pub pools: Vec<pools::PoolStatus>,
     /// The fast path, if the configuration turns it on.
     pub xdp: Option<XdpStatus>,
     #[serde(default)]
@@ -487,6 +494,9 @@ pub enum Answer {
     Wrapped(Vec<errand::Wrapped>),
     Turn(String),
     SeenAt(Option<std::net::SocketAddr>),
+    Roll(pools::RollPage),
+    Seats(Vec<String>),
+    Leaving(pools::Leaving),
     Policy(Option<policy::Packed>),
     PolicyStatus(Option<policy::PolicyStatus>),
     /// Another node's answer to an errand.

@@ -63,6 +63,10 @@ pub enum Request {
     },
     /// Lifts the guards of a node that is gone, by its name or id, or of one prefix. Answered with a `Forgotten`.
     Forget { node: String },
+    /// Answered with the seats of the pools' present members, in Base64. Their signatures may not have been checked.
+    Seats,
+    /// Has a member give its id back, and stop. Answered with a `pools::Leaving`.
+    Leave,
 }
 
 impl Request {
@@ -89,6 +93,7 @@ impl Request {
             self,
             Self::Status
                 | Self::Policy
+                | Self::Seats
                 | Self::Peers
                 | Self::Routes
                 | Self::Flows(_)

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::check::{Check, NotSafe, Verdict, unknown_if_silent};
 use crate::io::{DISK_TIMEOUT, Query, print};
-use crate::map::questions::census;
+use crate::map::questions::{census, seats};
 use crate::policy::confirm::Confirmations;
 pub use crate::policy::confirm::{Reason, Unconfirmed};
 use crate::policy::conflicts::cut_off_by_conflict;
@@ -211,7 +211,8 @@ fn survey(daemon: &dyn Daemon, policy: &Policy, check: &mut Check) -> anyhow::Re
         .iter()
         .flat_map(|it| cut_off_by_conflict(daemon, &map, &hex(it.digest), check).conflicting)
         .collect();
-    let mut survey = Survey { status, routes, map, held, conflicting, carried: BTreeSet::new() };
+    let seats = held.as_ref().map(|held| seats(daemon, held)).transpose()?.unwrap_or_default();
+    let mut survey = Survey { status, routes, map, held, seats, conflicting, carried: BTreeSet::new() };
     if survey.held.is_none() {
         survey.ask_what_is_carried(daemon, policy, check);
     }

@@ -7,10 +7,13 @@ use anyhow::{anyhow, ensure};
 use neap_api::control::policy::Packed;
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Request, Route, Status};
 use neap_api::text::Plain;
+use neap_config::keys::PublicKey;
 use neap_config::policy::Policy;
+
 use serde::Serialize;
 
 use crate::io::{Query, print, warn};
+use crate::map::questions::seats;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,6 +31,16 @@ struct Host {
     id: u16,
     addresses: Vec<IpAddr>,
     tags: Vec<String>,
+    #[serde(flatten)]
+    member: Option<Membership>,
+}
+
+/// The two keys are those that `revoked_keys` takes.
+#[derive(Serialize)]
+struct Membership {
+    pool: String,
+    public_key: PublicKey,
+    token: PublicKey,
 }
 
 /// Any other text could add a line or an alias to a hosts file, or take a name that the host needs.
@@ -54,8 +67,28 @@ fn listed(policy: &Policy) -> Vec<Host> {
         id: id.0,
         addresses: policy.addresses_of(id).map(|it| it.addr()).collect(),
         tags: policy.directory.iter().flat_map(|it| it.places[&id].tags.clone()).collect(),
+        member: None,
     });
     hosts.collect()
+}
+
+/// A member's name is in its seat, which no other node can forge.
+fn members(daemon: &dyn Daemon, policy: &Policy) -> anyhow::Result<Vec<Host>> {
+    let hosts = seats(daemon, policy)?.into_iter().filter_map(|seat| {
+        let pool = policy.pool_of(seat.id)?;
+        Some(Host {
+            name: seat.pass.name,
+            id: seat.id.0,
+            addresses: policy.addresses_of(seat.id).map(|it| it.addr()).collect(),
+            tags: pool.tags.clone(),
+            member: Some(Membership {
+                pool: pool.name.clone(),
+                public_key: seat.pass.key,
+                token: seat.pass.invitation.token,
+            }),
+        })
+    });
+    Ok(hosts.collect())
 }
 
 fn heard(daemon: &dyn Daemon) -> anyhow::Result<Vec<Host>> {
@@ -66,13 +99,18 @@ fn heard(daemon: &dyn Daemon) -> anyhow::Result<Vec<Host>> {
         own.id,
         own.addresses,
     )]);
-    Ok(all.map(|(name, id, addresses)| Host { name, id, addresses, tags: Vec::new() }).collect())
+    Ok(all
+        .map(|(name, id, addresses)| Host { name, id, addresses, tags: Vec::new(), member: None })
+        .collect())
 }
 
 pub fn hosts(args: &Args, query: &Query) -> anyhow::Result<()> {
     let held: Option<Packed> = query.socket.ask(&Request::Policy)?;
     let mut hosts = match held.map(|it| Policy::unpack(&it.0)) {
-        Some(policy) => listed(&policy.map_err(|why| anyhow!("cannot read the policy in force: {why}"))?),
+        Some(policy) => {
+            let policy = policy.map_err(|why| anyhow!("cannot read the policy in force: {why}"))?;
+            listed(&policy).into_iter().chain(members(&query.socket.socket, &policy)?).collect()
+        }
         None => heard(&query.socket.socket)?,
     };
     // An anycast address is no one node's.

@@ -5,6 +5,8 @@ pub mod drain;
 mod fleet;
 mod history;
 mod hosts;
+mod invite;
+pub mod leave;
 mod map;
 mod measure;
 mod sla;
@@ -121,6 +123,10 @@ pub enum Command {
     },
     /// Write every node's configuration from one inventory
     Fleet(fleet::Args),
+    /// Print a token by which servers can join a pool
+    Invite(invite::Args),
+    /// Drain this member of a pool, give its id back, and stop its daemon
+    Leave(Socket),
     /// Give the fleet a signed policy, and say which nodes lack it
     Apply {
         #[command(flatten)]
@@ -135,7 +141,11 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
         Command::Check(file) => {
             let config = Config::load(&file.config)?;
             config.warnings().iter().chain(&config.range_warnings()).for_each(warn);
-            let id = if config.lacks_id() { "from the policy".into() } else { config.id.to_string() };
+            let id = match config.lacks_id() {
+                true if config.is_member() => "from its pool".into(),
+                true => "from the policy".into(),
+                false => config.id.to_string(),
+            };
             let seeds = config.seeds.as_ref().map(|it| format!(", seeds: {}", it.len())).unwrap_or_default();
             let (file, name, peers) = (file.config.display(), &config.name, config.peers.len());
             print(&format!("{file} is valid: node {name}, id {id}, peers: {peers}{seeds}"))
@@ -190,6 +200,8 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
         Command::Forget { node, query } => query.show(&Request::Forget { node }, forgotten),
         Command::Hosts { args, query } => hosts::hosts(&args, &query),
         Command::Fleet(args) => fleet::fleet(&args),
+        Command::Invite(args) => invite::invite(&args),
+        Command::Leave(socket) => print(&leave::leave(&socket.socket)?),
         Command::Apply { args, query } => apply::command(&args, &query),
     }
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use neap_api::control::errand::{Errand, Measured, Suspect};
 use neap_api::control::{self, Daemon, Error, Request};
 use neap_api::map::{FleetMap, Tunnel};
+use neap_config::policy::Policy;
+use neap_pool::Seat;
 
 use crate::check::Check;
 
@@ -67,4 +69,13 @@ pub(super) fn one_at_each_sender<'a, T: Send>(
         .into_iter()
         .flatten()
         .collect()
+}
+
+/// The seats of the members that are present, under the policy that the daemon holds.
+pub fn seats(daemon: &dyn Daemon, held: &Policy) -> Result<Vec<Seat>, Error> {
+    if held.pools.is_empty() {
+        return Ok(Vec::new());
+    }
+    let texts: Vec<String> = control::ask(daemon, &Request::Seats, control::DEFAULT_TIMEOUT)?;
+    Ok(texts.iter().filter_map(|it| Seat::parse(it)).filter(Seat::is_authentic).collect())
 }

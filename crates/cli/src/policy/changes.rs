@@ -55,6 +55,7 @@ pub fn between(old: Option<&Policy>, new: &Policy) -> Vec<String> {
     }
     nodes(old, new, &mut lines);
     directories(old, new, &mut lines);
+    named("pool", [&old.pools, &new.pools], |it| &it.name, &mut lines);
     named("class", [&old.classes, &new.classes], |it| &it.name, &mut lines);
     let order = |of: &Policy, other: &Policy| {
         let common: BTreeSet<_> = other.classes.iter().map(|it| &it.name).collect();
@@ -72,6 +73,7 @@ pub fn between(old: Option<&Policy>, new: &Policy) -> Vec<String> {
 pub(super) fn ranges_beyond(policy: &Policy, other: Option<&Policy>) -> BTreeSet<IpNet> {
     let networks =
         policy.nodes.values().flat_map(Member::networks).chain(policy.origins.by_id.iter().copied());
+    let networks = networks.chain(policy.pools.iter().flat_map(|it| it.may_announce.iter().copied()));
     let known = networks.chain(other.into_iter().flat_map(|it| it.ranges.iter().copied()));
     &BTreeSet::from_iter(policy.ranges.iter().copied()) - &known.collect()
 }

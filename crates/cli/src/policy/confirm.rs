@@ -59,6 +59,8 @@ pub struct Confirmations<'a> {
     names: BTreeMap<u16, String>,
     revoked: BTreeSet<u16>,
     stranded: BTreeSet<u16>,
+    /// The pools' members as the command began.
+    members: BTreeSet<u16>,
     /// Those that have had a route at some time since the command began.
     seen: BTreeSet<u16>,
     confirmed: BTreeSet<u16>,
@@ -80,6 +82,7 @@ impl<'a> Confirmations<'a> {
             names: policy.nodes.iter().map(|(id, member)| (id.0, member.name.clone())).collect(),
             stranded: before.stranded(&revoked),
             revoked,
+            members: before.seats.iter().map(|it| it.id.0).collect(),
             seen: BTreeSet::new(),
             confirmed: BTreeSet::new(),
             lacks: BTreeMap::new(),
@@ -149,6 +152,12 @@ impl<'a> Confirmations<'a> {
         let is_spreading = self.confirmed.len() > had_confirmed && daemon.now() < end;
         let routed: BTreeSet<_> =
             map.nodes.iter().filter(|it| it.state != NodeState::Unreachable).map(|it| it.id).collect();
+        // A pool's member may leave at any time, and one that returns fetches the policy before it has a tunnel.
+        let is_due = |id: u16| {
+            self.policy.nodes.contains_key(&NodeId(id))
+                || !self.members.contains(&id) && self.policy.pool_of(NodeId(id)).is_none()
+        };
+        self.names.retain(|id, _| is_due(*id) || routed.contains(id) || self.confirmed.contains(id));
         let (earlier, mut asked) = (std::mem::take(&mut self.lacks), Vec::new());
         for &id in self.names.keys().filter(|id| !self.confirmed.contains(id)) {
             let lack = match earlier.get(&id) {

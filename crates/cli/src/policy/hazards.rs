@@ -14,7 +14,7 @@ use neap_packet::{PRIVATE, Tenant, TenantRules, is_default};
 
 use super::survey::{Survey, around};
 use super::tenants::Comparison;
-use crate::check::Check;
+use crate::check::{Check, list};
 
 /// A prefix that a live node announces.
 struct Announced<'a> {
@@ -41,6 +41,10 @@ impl Survey {
                 lines.push(format!("{name} would be cut off, as every path to it crosses a revoked node"));
             }
         }
+        let unseated = self.unseated(new, &revoked);
+        lines.extend((!unseated.is_empty()).then(|| {
+            format!("{} would lose their seats, as their pool, their token's signing key or the gateway that admitted them is gone", list(&unseated))
+        }));
         let mut announced = self.announced(new, |id| !revoked.contains(&id) && !stranded.contains(&id));
         announced.extend(self.presumed(new, presumed));
         let kept = kept_prefixes(&announced);

@@ -106,12 +106,20 @@ pub fn check(survey: &Survey, new: &Policy, check: &mut Check) {
         )
     }));
 
-    let listed = BTreeSet::from_iter(new.legs(|_| true).map(|it| ends(&it)));
+    let of_members = |policy: &Policy| {
+        let pools = live.keys().filter_map(|&id| Some((id, policy.pool_of(NodeId(id))?)));
+        BTreeSet::from_iter(pools.flat_map(|(id, pool)| pool.gateways.iter().map(move |it| pair(id, it.0))))
+    };
+    let (members_will_have, members_have) = (of_members(new), held.map(of_members).unwrap_or_default());
+    let listed =
+        BTreeSet::from_iter(new.legs(|_| true).map(|it| ends(&it)).chain(members_will_have.iter().copied()));
     let was_listed = BTreeSet::from_iter(held.iter().flat_map(|it| it.legs(|_| true)).map(|it| ends(&it)));
     // A tunnel that only the files know of stays, unless the directory takes over the encrypted ones of one of its ends.
     let stays_in_files = |&(a, b): &Pair| {
         let is_plain = [a, b].iter().any(|id| live.get(id).is_some_and(|it| it.key_start.is_none()));
-        !was_listed.contains(&(a, b)) && (is_plain || keys(a).is_empty() && keys(b).is_empty())
+        !was_listed.contains(&(a, b))
+            && !members_have.contains(&(a, b))
+            && (is_plain || keys(a).is_empty() && keys(b).is_empty())
     };
     // A found tunnel stays for as long as both its ends may have it.
     let may_find = |id| {
@@ -120,7 +128,8 @@ pub fn check(survey: &Survey, new: &Policy, check: &mut Check) {
     };
     let stays_found =
         |&(a, b): &Pair| held.is_some() && !was_listed.contains(&(a, b)) && may_find(a) && may_find(b);
-    let added = held.map(|held| new_tunnels(Some(held), new)).unwrap_or_default();
+    let mut added = held.map(|held| new_tunnels(Some(held), new)).unwrap_or_default();
+    added.extend(members_will_have.difference(&members_have));
     let nodes = BTreeSet::from_iter(live.keys().copied());
     let stays_a_relay = |id: &u16| directory.places.get(&NodeId(*id)).is_none_or(|it| it.transit);
     let parted = |drained_counts: bool| {

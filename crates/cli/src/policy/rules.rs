@@ -41,6 +41,7 @@ pub fn may_tighten(held: Option<&Policy>, new: &Policy) -> bool {
         && (held.classes != new.classes
             || held.tenants != new.tenants
             || held.nodes.keys().any(is_retagged)
+            || held.pools.iter().filter_map(|it| it.ids().next()).any(|id| is_retagged(&id))
             || metered(held) != metered(new))
 }
 

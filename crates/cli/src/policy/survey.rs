@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use ipnet::IpNet;
 use neap_api::control::{Route, Status};
 use neap_api::map::{FleetMap, Node, NodeState};
+use neap_api::text::Plain;
 use neap_config::policy::Policy;
 use neap_core::NodeId;
+use neap_pool::Seat;
 
 /// The fleet as one daemon finds it.
 pub struct Survey {
@@ -15,6 +17,8 @@ pub struct Survey {
     pub map: FleetMap,
     /// The policy that is in force on that daemon.
     pub held: Option<Policy>,
+    /// The seats of the pools' members.
+    pub seats: Vec<Seat>,
     /// The nodes that are cut off because they hold another of that version. A later one would still reach them.
     pub conflicting: BTreeSet<u16>,
     /// Nodes, each with a network that it announces only until its first policy comes.
@@ -26,16 +30,27 @@ impl Survey {
         self.map.nodes.iter().filter(|node| node.state != NodeState::Unreachable)
     }
 
-    /// The live nodes whose ids or keys the policy revokes.
+    /// The live nodes whose ids, keys or tokens the policy revokes.
     pub fn revoked(&self, new: &Policy) -> BTreeSet<u16> {
         let keys: Vec<_> = new.revoked_keys.iter().map(ToString::to_string).collect();
         let has_key = |node: &Node| {
             node.key_start.as_ref().is_some_and(|start| keys.iter().any(|it| it.starts_with(start)))
         };
+        let invited = self.seats.iter().filter(|it| new.revoked_keys.contains(&it.pass.invitation.token));
+        let invited = BTreeSet::from_iter(invited.map(|it| it.id.0));
         self.live()
-            .filter(|it| new.revoked_ids.contains_key(&NodeId(it.id)) || has_key(it))
+            .filter(|it| {
+                new.revoked_ids.contains_key(&NodeId(it.id)) || has_key(it) || invited.contains(&it.id)
+            })
             .map(|it| it.id)
             .collect()
+    }
+
+    /// The names of the live members whose seats the policy would not honour, though it does not revoke them.
+    pub fn unseated(&self, new: &Policy, revoked: &BTreeSet<u16>) -> Vec<String> {
+        let live = BTreeSet::from_iter(self.live().map(|it| it.id).filter(|it| !revoked.contains(it)));
+        let unseated = self.seats.iter().filter(|it| live.contains(&it.id.0) && it.pool(new).is_none());
+        unseated.map(|it| Plain(&it.pass.name).to_string()).collect()
     }
 
     /// The nodes that the daemon reaches only by way of these.

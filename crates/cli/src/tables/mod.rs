@@ -5,6 +5,7 @@ mod fleet_sla;
 mod flows;
 mod history;
 mod policy;
+mod pools;
 mod repair;
 mod rules;
 mod sealing;
@@ -85,6 +86,7 @@ pub fn status(status: &Status) -> String {
             .chain(status.sealing.as_ref().map(|it| ("end to end", sealing::state(it))))
             .chain(found)
             .chain((!status.tags.is_empty()).then(|| ("tags", status.tags.join(", "))))
+            .chain(pools::facts(status))
             .chain(tenants)
             .chain(slow)
             .chain(relay)
@@ -114,6 +116,7 @@ pub fn status(status: &Status) -> String {
     let notes = notes
         .into_iter()
         .flatten()
+        .chain(pools::notes(status))
         .chain(tenants::warnings(&status.tenants))
         .chain(status.policy.iter().flat_map(policy::notes))
         .chain(status.sealing.iter().flat_map(sealing::notes))

@@ -8,7 +8,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::doors::Doors;
-use crate::policy::{Format, Policy, Signer};
+use crate::policy::{Block, Format, Policy, Signer};
 use crate::source::{Error, Source, read};
 
 const FORMAT: u32 = 1;
@@ -49,6 +49,9 @@ pub struct Ids {
     /// By id, what a revocation of that node must close. Only a fleet with a policy has these.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub doors: BTreeMap<u16, Doors>,
+    /// By name, the ids that are set aside for each pool that there has ever been.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub pools: BTreeMap<String, Vec<Block>>,
     /// The ids that were seen in use, though this file may not know of them.
     #[serde(skip)]
     pub seen: BTreeMap<String, u16>,
@@ -67,6 +70,7 @@ impl Default for Ids {
             policy_dropped: false,
             revoked_keys: BTreeSet::new(),
             doors: BTreeMap::new(),
+            pools: BTreeMap::new(),
             seen: BTreeMap::new(),
         }
     }
@@ -89,6 +93,13 @@ impl Ids {
     /// Takes the ids and the revoked keys in the fleet's last policy, which may have outlived this file or its latest version.
     pub fn recall(&mut self, policy: &Policy) {
         self.revoked_keys.extend(policy.revoked_keys.iter().map(ToString::to_string));
+        for pool in &policy.pools {
+            let blocks = self.pools.entry(pool.name.clone()).or_default();
+            let count = |blocks: &[Block]| blocks.iter().flat_map(Block::numbers).count();
+            if count(blocks) < count(&pool.blocks) {
+                blocks.clone_from(&pool.blocks);
+            }
+        }
         let members = policy.nodes.iter().map(|(id, it)| (id, &it.name));
         members.clone().for_each(|(id, name)| _ = self.seen.entry(name.clone()).or_insert(id.0));
         for (id, name) in members.chain(&policy.revoked_ids).filter(|it| !it.1.is_empty()) {
@@ -123,6 +134,13 @@ impl Ids {
         self.ids.get(name).is_some_and(|it| it.get() == id) || self.former_ids(name).any(|it| it == id)
     }
 
+    /// All that have ever been given to a node, or set aside for a pool.
+    pub fn used(&self) -> BTreeSet<u16> {
+        let given = self.ids.values().chain(self.former.values().flatten()).map(|id| id.get());
+        let pooled = self.pools.values().flatten().flat_map(Block::numbers);
+        given.chain(pooled).chain(self.strays.iter().copied()).collect()
+    }
+
     /// Gives each node the id that it asks for, or else the one that it had, or else the lowest never used.
     /// Fails with the node's position and the problem.
     pub fn assign(&mut self, nodes: &[(&str, Option<u16>)]) -> Result<Vec<u16>, (usize, String)> {
@@ -131,8 +149,7 @@ impl Ids {
         nodes.iter().for_each(|node| _ = seen.remove(node.0));
         seen.retain(|name, id| !self.has_given(name, *id));
         self.strays.extend(seen.into_values());
-        let given = self.ids.values().chain(self.former.values().flatten()).map(|id| id.get());
-        let used: BTreeSet<_> = given.chain(asked).chain(self.strays.iter().copied()).collect();
+        let used: BTreeSet<_> = self.used().into_iter().chain(asked).collect();
         let mut free = (1..=u16::MAX).filter(|id| !used.contains(id));
         let mut owners = BTreeMap::new();
         let mut assign = |&(name, asked): &(&str, Option<u16>)| {
@@ -144,6 +161,13 @@ impl Ids {
                 return Err(format!(
                     "has the id {seen} in --out and {id} in the ids file, so one of those is out of date; \
                      restore it, or give the node the id that it is to have"
+                ));
+            }
+            if let Some((pool, _)) =
+                self.pools.iter().find(|it| it.1.iter().any(|it| it.numbers().contains(&id.get())))
+            {
+                return Err(format!(
+                    "has the id {id}, which is set aside for the pool {pool}; give it another"
                 ));
             }
             if let Some(other) = owners.insert(id, name.to_owned()) {

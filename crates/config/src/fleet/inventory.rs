@@ -12,6 +12,7 @@ use super::doors;
 use super::files::{Texts, interface_to, write_tables};
 use super::ids::Ids;
 use super::members::{Member, oddities};
+use super::pools;
 use super::reach::{self, Joined};
 use super::roster::Entry;
 use super::rules::unknown_tag;
@@ -71,6 +72,16 @@ impl Source<'_> {
         self.connect(&inventory, has_directory, &mut members)?;
         if signing.is_some() && !has_directory {
             self.check_has_no_rules(&inventory, &class, &tenant)?;
+        }
+        if let Some(pool) = inventory.pool.first().filter(|_| !has_directory) {
+            let remedy = if signing.is_some() {
+                "add format = 2 under [policy]"
+            } else {
+                "add a [policy] table with format = 2"
+            };
+            return self.check("pool", &pool.name, |_| {
+                Err(format!("takes a policy of the second format; {remedy}"))
+            });
         }
         let discover = self.discover_table(&inventory, &members, has_directory, warnings)?;
         let files = if signing.is_some() { files() } else { BTreeMap::new() };
@@ -138,7 +149,10 @@ impl Source<'_> {
         warnings.extend(reach::check(&joined.collect::<Vec<_>>(), &networks).map_err(at_node)?);
         let nodes = Vec::from_iter(members.iter().zip(claims.iter().map(|it| &it.0)));
         let format = signing.as_ref().map(|it| it.format);
-        let declared = self.declare(&inventory, &networks, &nodes, format, &files, &mut texts)?;
+        let pools = self.pools(&inventory, &nodes, &networks, ids, warnings)?;
+        let space =
+            Vec::from_iter(networks.iter().chain(pools.iter().flat_map(|it| &it.may_announce)).copied());
+        let declared = self.declare(&inventory, &space, &nodes, format, &files, &mut texts)?;
         let mut table = claims::table(&networks, &admitted);
         let mut policy = None;
         if let Some((raw, signing)) = inventory.policy.as_ref().zip(signing) {
@@ -151,7 +165,8 @@ impl Source<'_> {
                 + if signing.sealed { "sealed = true\n" } else { "" }
                 + &self.roster(raw, entries, last, &ids.doors, revoked_keys)?.to_string()
                 + &std::mem::take(&mut table)
-                + &discover;
+                + &discover
+                + &pools::tables(&pools);
             if has_directory {
                 body += &inventory.directory(&members, claims.iter().map(|it| &it.0));
             }

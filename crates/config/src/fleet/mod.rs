@@ -9,6 +9,7 @@ mod files;
 mod ids;
 mod inventory;
 mod members;
+mod pools;
 mod ranges;
 mod reach;
 mod revoked_keys;
@@ -32,7 +33,7 @@ use self::signing::Signing;
 use crate::config::Config;
 use crate::config::GENERATED;
 use crate::disk::replace_among_others;
-use crate::policy::{Format, Lifted, Policy};
+use crate::policy::{Format, Lifted, Policy, Signer, SigningKey};
 use crate::source::{Source, read, read_bytes};
 
 /// The policy's name in the directory that gets the configurations.
@@ -231,6 +232,36 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
         }
     }
     Ok(plan)
+}
+
+/// What it takes to invite servers into the pools of an inventory.
+pub struct Inviter {
+    /// What the inventory's policy says, but for its version.
+    pub policy: Policy,
+    pub key: SigningKey,
+    /// The keys that the nodes' files trust.
+    pub trusted: Vec<Signer>,
+    /// The pools that `neap fleet` has written a policy for.
+    pub written: Vec<String>,
+}
+
+impl Inviter {
+    /// It writes nothing.
+    pub fn load(inventory: &Path) -> anyhow::Result<Self> {
+        let text = read(inventory, "name the inventory, a TOML file")?;
+        let mut ids = Ids::load(&inventory.with_added_extension("ids"))?.unwrap_or_default();
+        let written = ids.pools.keys().cloned().collect();
+        let fleet =
+            Source { file: inventory, text: &text }.fleet(&mut ids, None, BTreeMap::new, &mut Vec::new())?;
+        let (body, signing) = fleet.policy.with_context(|| {
+            format!(
+                "{} has no [policy], whose key signs a token; add one, and a [[pool]]",
+                inventory.display()
+            )
+        })?;
+        let policy = Policy::parse(inventory, &signing.sign(1, &body))?;
+        Ok(Self { policy, key: signing.key, trusted: signing.trusted, written })
+    }
 }
 
 /// A file that looks as if an earlier run had written it. So does a copy that someone has edited.

@@ -11,7 +11,7 @@ use crate::source::{Error, Source, Text};
 pub struct Signing {
     pub format: Format,
     pub sealed: bool,
-    key: SigningKey,
+    pub key: SigningKey,
     /// The oldest comes first, and the present key last.
     history: Vec<PastSigner>,
     /// The keys that the nodes' files trust.

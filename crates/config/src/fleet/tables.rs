@@ -32,6 +32,19 @@ pub struct Inventory {
     pub tenant: Vec<Value>,
     pub policy: Option<RawPolicy>,
     pub discover: Option<Spanned<RawDiscover>>,
+    #[serde(default)]
+    pub pool: Vec<RawPool>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[pool]] table")]
+pub struct RawPool {
+    pub name: Text,
+    pub site: Text,
+    pub size: Spanned<i64>,
+    pub gone_after: Option<Spanned<Value>>,
+    #[serde(default)]
+    pub may_announce: Vec<Text>,
 }
 
 #[derive(Deserialize)]

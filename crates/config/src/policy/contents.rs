@@ -15,6 +15,7 @@ use toml::Spanned;
 use super::change::{self, Change};
 use super::directory::{self, Directory, Leg};
 use super::envelope::{Endorsement, Envelope, Format, digest, pack, unpack, verify};
+use super::pools::Pool;
 use super::signer::Signer;
 use crate::classes::RawClass;
 use crate::discover::RawDiscover;
@@ -51,6 +52,7 @@ pub struct Policy {
     pub ranges: Vec<IpNet>,
     pub exit_check: Vec<ExitCheck>,
     pub discover: Option<Rules>,
+    pub pools: Vec<Pool>,
     pub classes: Vec<Class>,
     pub tenants: Vec<Tenant>,
     /// Each with the node's name, which is empty if the inventory no longer has it.
@@ -108,6 +110,8 @@ struct RawPolicy {
     #[serde(default)]
     exit_check: Vec<Text>,
     discover: Option<RawDiscover>,
+    #[serde(default)]
+    pool: Vec<Pool>,
     nodes: BTreeMap<Text, RawMember>,
     may_announce: BTreeMap<Text, Vec<Text>>,
     #[serde(default)]
@@ -196,12 +200,18 @@ impl Policy {
         self.directory.iter().flat_map(move |it| it.legs(wanted, |node| &self.nodes[&node].name))
     }
 
-    /// The node's tags, if the policy has a directory. A node that this does not list has none.
+    /// The node's tags, if the policy has a directory. A pool's member has its site's, and any other node that is not listed has none.
     pub fn tags_of(&self, node: NodeId) -> Option<&[String]> {
-        Some(self.directory.as_ref()?.places.get(&node).map_or(&[], |place| &place.tags))
+        let own = self.directory.as_ref()?.places.get(&node).map(|place| &place.tags);
+        Some(own.or_else(|| Some(&self.pool_of(node)?.tags)).map_or(&[], |it| it))
     }
 
-    /// The peer that a found tunnel to the node would be. There is none for a node without a valid key.
+    /// The pool whose members may have the id.
+    pub fn pool_of(&self, node: NodeId) -> Option<&Pool> {
+        self.pools.iter().find(|it| it.block_of(node).is_some())
+    }
+
+    /// The peer that a found tunnel to the node would be, or a member's tunnel to it. There is none for a node without a valid key.
     pub fn found_peer(&self, node: NodeId) -> Option<PeerConfig> {
         let place = self.directory.as_ref()?.places.get(&node)?;
         let mut keys = place.keys.iter().copied().filter(|key| !self.revoked_keys.contains(key));
@@ -276,6 +286,10 @@ impl Source<'_> {
         let listed: String = listed.chain(revoked_keys.iter().map(|key| format!("{key}\n"))).collect();
         let revoked = revoked_ids.keys().copied().collect();
         let tenants = self.tenants(&raw.tenant)?;
+        let mut origins = Origins { revoked, ..self.origins(&raw.may_announce)? };
+        for pool in raw.pool.iter().filter(|it| !it.may_announce.is_empty()) {
+            origins.nodes.extend(pool.ids().map(|id| (id, pool.may_announce.clone())));
+        }
         Ok(Policy {
             format,
             version: raw.version.get(),
@@ -286,7 +300,8 @@ impl Source<'_> {
             nodes,
             directory,
             sealed: raw.sealed,
-            origins: Arc::new(Origins { revoked, ..self.origins(&raw.may_announce)? }),
+            origins: Arc::new(origins),
+            pools: raw.pool,
             classes: self.signed_classes(&raw.class, Some(&tenants))?,
             tenants,
             ranges: self.ranges(&raw.ranges)?,

@@ -15,7 +15,7 @@ const PREFIX: &str = "ed25519:";
 /// The public half of a signing key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct Signer([u8; 32]);
+pub struct Signer(pub [u8; 32]);
 
 impl Signer {
     /// The error continues a sentence that begins with the text.
@@ -28,8 +28,11 @@ impl Signer {
 
     /// The signature is in Base64.
     pub(super) fn has_signed(&self, message: &str, signature: &str) -> bool {
-        let key = UnparsedPublicKey::new(&ED25519, self.0);
-        BASE64_STANDARD.decode(signature).is_ok_and(|it| key.verify(message.as_bytes(), &it).is_ok())
+        BASE64_STANDARD.decode(signature).is_ok_and(|it| self.has_signed_bytes(message.as_bytes(), &it))
+    }
+
+    pub fn has_signed_bytes(&self, message: &[u8], signature: &[u8]) -> bool {
+        UnparsedPublicKey::new(&ED25519, self.0).verify(message, signature).is_ok()
     }
 }
 
@@ -59,8 +62,11 @@ impl SigningKey {
     /// Its file has the same form as a node's private key, and the error is that of [`PrivateKey::load`].
     pub fn load(path: &Path) -> Result<Self, String> {
         let key = PrivateKey::load_made_by("neap keygen --signing", path)?;
-        let pair = Ed25519KeyPair::from_seed_unchecked(key.secret.as_bytes());
-        Ok(Self(pair.expect("any 32 bytes are a seed")))
+        Ok(Self::new(key.secret.as_bytes()))
+    }
+
+    pub fn new(seed: &[u8; 32]) -> Self {
+        Self(Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed"))
     }
 
     pub fn signer(&self) -> Signer {
@@ -69,6 +75,11 @@ impl SigningKey {
 
     /// Gives the signature in Base64. The same message always gets the same one.
     pub(super) fn sign(&self, message: &str) -> String {
-        BASE64_STANDARD.encode(self.0.sign(message.as_bytes()))
+        BASE64_STANDARD.encode(self.sign_bytes(message.as_bytes()))
+    }
+
+    /// The message must begin with words that tell it from all else that the key signs.
+    pub fn sign_bytes(&self, message: &[u8]) -> [u8; 64] {
+        self.0.sign(message).as_ref().try_into().expect("an Ed25519 signature has 64 bytes")
     }
 }

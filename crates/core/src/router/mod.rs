@@ -46,6 +46,8 @@ use crate::{
 /// 6. Sleep until `deadline`, or until the next packet arrives.
 #[derive(Clone)]
 pub struct Router {
+    /// See [`Self::confine`].
+    confined: std::collections::BTreeMap<LinkId, NodeId>,
     links: Vec<Option<Link>>,
     links_in_use: usize,
     uplinks: Uplinks,
@@ -124,6 +126,7 @@ impl Router {
             clock: Clock::default(),
             gate: Gate::default(),
             rerouted: BTreeSet::new(),
+            confined: Default::default(),
             reported_lost: BTreeSet::new(),
             suspected: Vec::new(),
             stalled_at: Time(0),
@@ -218,6 +221,7 @@ impl Router {
     /// Removes a link without telling its neighbour. To tell it at once, first take the carrier away with
     /// [`Self::set_carrier`], and send what `poll_transmit` then gives.
     pub fn remove_link(&mut self, now: Time, link: LinkId) {
+        self.confined.remove(&link);
         self.end_epoch(now, link, DownReason::Closed);
         self.uplinks.forget(now, link, &mut self.links);
         self.census.former.remove(&link);
@@ -267,6 +271,15 @@ impl Router {
     pub fn refuse_transit(&mut self) {
         assert!(!self.vector.table.transit, "the gate is open");
         self.vector.never_transit = true;
+    }
+
+    /// Admits only this node on the link, as a leaf, and takes its word only for the route to itself.
+    pub fn confine(&mut self, now: Time, id: LinkId, node: NodeId) {
+        self.confined.insert(id, node);
+        if self.table().port(id).is_some_and(|it| it.neighbour != node) {
+            self.set_carrier(now, id, false);
+            self.set_carrier(now, id, true);
+        }
     }
 
     /// Makes this node a last resort for transit, or ends that.

@@ -95,6 +95,13 @@ impl Router {
         if greeting.node == self.vector.me() {
             return self.vector.raise_duplicate_alarm(now);
         }
+        if self
+            .confined
+            .get(&id)
+            .is_some_and(|&it| it != greeting.node || !greeting.capabilities.has(Capabilities::LEAF))
+        {
+            return;
+        }
         if self.link_mut(id).is_some_and(|link| link.is_ended_by(greeting)) {
             self.end_epoch(now, id, DownReason::Ended);
             // Routes through the old epoch must be gone before a new one can begin.
@@ -172,8 +179,10 @@ impl Router {
     }
 
     fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
-        let Self { vector, links, traffic, shared, .. } = self;
+        let Self { vector, links, traffic, shared, confined, .. } = self;
+        let is_of_another = |dest| confined.get(&id).is_some_and(|&it| it != dest);
         match message {
+            Message::Update(update) | Message::Scoped(_, update) if is_of_another(update.dest) => {}
             Message::Update(update) | Message::Scoped(Scope::Member(_), update) => {
                 if update.after_failure && update.settle > Span::ZERO && update.metric.is_finite() {
                     self.rerouted.insert(update.dest);

@@ -269,6 +269,8 @@ impl RecordPart {
     const LOST: u8 = 14;
     const DUPLICATE: u8 = 15;
     const SEALING: u8 = 16;
+    /// The router has no use for it, so it travels among the unknown items.
+    const SEAT: u8 = 24;
     const RULES: u8 = 18;
     const TAGS: u8 = 19;
 
@@ -407,6 +409,19 @@ impl Record {
         if !tags.is_empty() {
             self.unknown.item(RecordPart::TAGS, |out| out.extend_from_slice(tags.join("\n").as_bytes()));
         }
+    }
+
+    /// The seat by which the node is a member of a pool, and whether it gives that back.
+    pub fn seat(&self) -> Option<(&[u8], bool)> {
+        let mut items = Reader(&self.unknown);
+        let (_, item) = std::iter::from_fn(|| items.item().ok()).find(|it| it.0 == RecordPart::SEAT)?;
+        item.0.split_first().map(|(flags, seat)| (seat, flags & 1 != 0))
+    }
+
+    /// For a member's own record. The seat takes the place of any tags, as a member's come from the policy.
+    pub fn set_seat(&mut self, seat: &[u8], is_leaving: bool) {
+        self.unknown.clear();
+        self.unknown.item(RecordPart::SEAT, |out| out.extend([u8::from(is_leaving)].iter().chain(seat)));
     }
 }
 

@@ -9,6 +9,7 @@ mod kernel_relay;
 mod middlebox;
 mod pacing;
 mod paths;
+mod pools;
 mod providers;
 mod rotation;
 mod sealing;

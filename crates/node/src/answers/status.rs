@@ -38,6 +38,9 @@ impl View<'_> {
             Request::Policy => {
                 Answer::Policy(self.cx.config.policy.as_ref().map(|it| Packed(it.packed.clone())))
             }
+            Request::Seats => {
+                Answer::Seats(self.cx.roll.iter().flat_map(|it| it.members()).map(|it| it.text()).collect())
+            }
             Request::Site { destination } => {
                 self.site(destination.trim()).map_or_else(Answer::refused, Answer::Site)
             }
@@ -50,6 +53,7 @@ impl View<'_> {
             | Request::Apply { .. }
             | Request::Errand { .. }
             | Request::Reload
+            | Request::Leave
             | Request::Forget { .. }
             | Request::Drain { .. }
             | Request::Undrain { .. } => {
@@ -105,6 +109,8 @@ impl View<'_> {
             kernel_relay: self.cx.plane.kernel_relay.lock().clone(),
             found: self.finding.status(&self.cx.config),
             xdp: self.cx.plane.xdp.lock().clone(),
+            member: self.pools.member_status(),
+            pools: self.pools.status(self.cx, now),
             conflicts,
             transit: table.transit(),
             never_transit: !self.cx.config.transit,

@@ -5,6 +5,7 @@ use crate::finding::Finding;
 use crate::host::HostView;
 use crate::peers::Peers;
 use crate::policy::Policies;
+use crate::pools::Pools;
 use crate::prefixes::Prefixes;
 use crate::records::{Records, Sla};
 use crate::rules::Rules;
@@ -16,6 +17,7 @@ pub struct View<'a> {
     pub prefixes: &'a Prefixes,
     pub policies: &'a Policies,
     pub sealing: &'a Sealing,
+    pub pools: &'a Pools,
     pub finding: &'a Finding,
     pub rules: &'a Rules,
     pub host: &'a HostView,

@@ -1,4 +1,4 @@
-//! Keeps the peers as the configuration has them, together with those of the found tunnels.
+//! Keeps the peers as the configuration has them, together with those of the found tunnels and of the pools' members.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -51,10 +51,14 @@ impl Peers {
         cx: &mut Context,
         now: Time,
         found: BTreeMap<NodeId, PeerConfig>,
+        members: Vec<(NodeId, PeerConfig)>,
     ) -> Difference {
         self.found = found.iter().map(|(&far, peer)| (peer.name.clone(), far)).collect();
         self.saved.found = found.keys().copied().collect();
-        let all = Vec::from_iter(cx.config.peers.iter().cloned().chain(found.into_values()));
+        let new_members = members.iter().map(|(id, peer)| (peer.name.clone(), *id)).collect();
+        let former_members = std::mem::replace(&mut self.members, new_members);
+        let all = cx.config.peers.iter().cloned().chain(found.into_values());
+        let all = Vec::from_iter(all.chain(members.into_iter().map(|it| it.1)));
         for name in self.saved.follow_peers(&all) {
             let name = Plain(&name);
             tracing::warn!("{name}: its drain has ended, as the configuration no longer has that peer");
@@ -79,7 +83,11 @@ impl Peers {
             let is_interface = peer.dialer().is_none();
             let kept =
                 keys.chain(is_interface.then_some(None)).find_map(|key| wanted.get(&peer.kind.with_key(key)));
-            let kept = kept.or_else(|| named.get(&peer.name).filter(|it| can_go_on(&config, peer, &it.kind)));
+            // A member with another key is another server, even under the same name.
+            let is_member = former_members.contains_key(&peer.name) || self.members.contains_key(&peer.name);
+            let kept = kept.or_else(|| {
+                named.get(&peer.name).filter(|it| !is_member && can_go_on(&config, peer, &it.kind))
+            });
             match kept.filter(|kept| staying.insert(&kept.name)) {
                 Some(kept) => {
                     peer.kind.clone_from(&kept.kind);
@@ -110,6 +118,7 @@ impl Peers {
             new.iter().for_each(|peer| self.add(now, &mut cx.router, peer));
         }
         for (name, link) in Vec::from_iter(self.iter().map(|(link, peer)| (peer.name.clone(), link))) {
+            self.members.get(&name).into_iter().for_each(|&id| cx.router.confine(now, link, id));
             self.saved.peers.entry(name).and_modify(|known| known.link = Some(link.0));
         }
         cx.out.update(Update::Peers(self.saved.clone()));

@@ -67,6 +67,8 @@ pub struct Peers {
     meters: Vec<Arc<LinkMeter>>,
     /// The far ends of the found tunnels, by their peers' names.
     found: BTreeMap<String, NodeId>,
+    /// The ids of the pools' members, by their peers' names.
+    members: BTreeMap<String, NodeId>,
     serial: u64,
     /// The forwarding plane's copy is out of date.
     changed: bool,
@@ -104,6 +106,7 @@ impl Peers {
             peers: Vec::new(),
             meters: Vec::new(),
             found: BTreeMap::new(),
+            members: BTreeMap::new(),
             serial: 0,
             changed: false,
             device,

@@ -116,7 +116,11 @@ impl Policies {
             own,
             started_without: own.is_some() && cx.config.policy.is_none(),
             neighbours: BTreeMap::new(),
-            catch_up: own.map(|own| CatchUp::new(now, own.digest, handover)),
+            // A member has only just compared its policy with a gateway's, and all its peers are in its own site.
+            catch_up: own.map(|own| match cx.config.is_member() {
+                true => CatchUp::after_outage(BTreeSet::new()),
+                false => CatchUp::new(now, own.digest, handover),
+            }),
             last_heard: now,
             rejoined: Time(0),
             up_at_stop: BTreeSet::new(),

@@ -54,13 +54,17 @@ impl Rounds {
         config: &'a Config,
         routed: &BTreeSet<NodeId>,
     ) -> Vec<(PublicKey, &'a Endpoint)> {
-        let (before, directory) = (self.reached.replace(routed.len()), config.directory());
+        // A pool's members do not count, and a member calls its gateways in any case.
+        let directory = config.directory();
+        let reached =
+            routed.iter().filter(|id| directory.is_none_or(|it| it.places.contains_key(id))).count();
+        let before = self.reached.replace(reached);
         // It takes two looks, as a neighbour's restart or this node's own lasts only a moment.
         let is_left_out = |it: &Directory| {
             !it.places.contains_key(&config.id)
-                || before.is_some_and(|before| routed.len() <= before && 2 * (before + 1) <= it.places.len())
+                || before.is_some_and(|before| reached <= before && 2 * (before + 1) <= it.places.len())
         };
-        if !directory.is_none_or(is_left_out) {
+        if config.is_member() || !directory.is_none_or(is_left_out) {
             return Vec::new();
         }
         self.count += 1;

@@ -4,7 +4,8 @@
 //! fetches the other's. A policy is signed, so it is taken from anyone. It is given only to the keys in its directory.
 //! The router knows nothing of a visit, so none brings a route, or lets a node in.
 //!
-//! The finder of tunnels makes visits too. Those say nothing of the policy, and their frames are handed on.
+//! The finder of tunnels makes visits too. Those say nothing of the policy, and their frames are handed on. So
+//! are those by which a server asks a pool's gateway for a seat, and one that has a seat is given the policy too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -23,8 +24,12 @@ use super::sending::Sending;
 use super::summary::{is_own, is_worth_fetching, piece, summary};
 
 const MOST_VISITS: usize = 64;
+/// The same for a pool's gateway. Their numbers have one byte.
+const MOST_AT_A_GATEWAY: usize = 250;
 /// For each of the two: nodes that the file or the directory lists, and strangers.
 const MOST_FETCHES: usize = 2;
+/// A visit carries so many frames for a pool each way. Each may cost the gateway three signatures.
+const MOST_POOL_FRAMES: u8 = 3;
 
 struct Open {
     visit: Visit,
@@ -33,12 +38,23 @@ struct Open {
     /// The other node is a seed, or in the directory.
     is_known: bool,
     is_for_finder: bool,
+    pool: PoolTalk,
     /// The other node's policy, while that is newer and no fetch of it has begun.
     offer: Option<PolicySummary>,
     fetch: Option<Fetch>,
 }
 
-/// What a visit has brought for the finder, from a node that has proved its key.
+#[derive(Default)]
+struct PoolTalk {
+    /// What the caller says once the handshake is complete.
+    opening: Option<Vec<u8>>,
+    sent: u8,
+    received: u8,
+    /// The other node is a member.
+    is_let_in: bool,
+}
+
+/// What a visit has brought for the finder or for a pool, from a node that has proved its key.
 pub struct Heard {
     /// The number by which to [answer](Visits::send).
     pub visit: u8,
@@ -46,6 +62,12 @@ pub struct Heard {
     pub path: Path,
     /// Without one, the node has just taken the finder's call.
     pub frame: Option<Vec<u8>>,
+}
+
+impl Heard {
+    pub fn for_pool(&self) -> Option<&[u8]> {
+        self.frame.as_deref().filter(|it| neap_pool::is_frame(it))
+    }
 }
 
 pub struct Visits {
@@ -64,11 +86,19 @@ fn is_listed(config: &Config, key: &PublicKey) -> bool {
     config.directory().is_some_and(|it| it.node_with_key(key).is_some())
 }
 
+fn is_gateway(config: &Config) -> bool {
+    config.policy.iter().flat_map(|it| &it.pools).any(|it| it.gateways.contains(&config.id))
+}
+
 fn is_revoked(config: &Config, key: &PublicKey) -> bool {
     config.policy.as_ref().is_some_and(|it| it.revoked_keys.contains(key))
 }
 
 impl Open {
+    fn may_have_policy(&self, config: &Config) -> bool {
+        is_listed(config, &self.visit.key) || self.pool.is_let_in && !is_revoked(config, &self.visit.key)
+    }
+
     fn send(&mut self, outbox: &mut Vec<(Vec<u8>, Path)>, frame: PolicyFrame<'_>) {
         outbox.extend(self.visit.seal(&frame.encode()).map(|it| (it, self.visit.path)));
     }
@@ -101,12 +131,26 @@ impl Visits {
         let own = summary(config)?;
         let Some(number) = message.number() else {
             let number = self.free_number();
-            self.begin(now, config, Visit::answer(guard, now, number, message)?);
+            self.begin(now, config, Visit::answer(guard, now, number, message, is_gateway(config))?);
             return None;
         };
         let open = self.open.get_mut(&number)?;
         let datagram = open.visit.open(message)?;
         open.heard = now;
+        if let Some(frame) = open.pool.opening.take() {
+            self.send(number, &frame);
+            return None;
+        }
+        if neap_pool::is_frame(&datagram) {
+            open.pool.received = open.pool.received.saturating_add(1);
+            let Visit { key, path, .. } = open.visit;
+            return (open.pool.received <= MOST_POOL_FRAMES).then_some(Heard {
+                visit: number,
+                key,
+                path,
+                frame: Some(datagram),
+            });
+        }
         open.is_for_finder |= neap_finder::is_frame(&datagram);
         if open.is_for_finder {
             let (Visit { key, path, .. }, frame) = (&open.visit, Some(datagram).filter(|it| !it.is_empty()));
@@ -118,7 +162,7 @@ impl Visits {
             });
         }
         // A node that would not be given the policy is told only its version, so that it does not ask in vain.
-        let told = if is_listed(config, &open.visit.key) {
+        let told = if open.may_have_policy(config) {
             own
         } else {
             PolicySummary { version: own.version, ..PolicySummary::default() }
@@ -156,7 +200,45 @@ impl Visits {
         self.open.entry(self.last_number).and_modify(|it| it.is_for_finder = true);
     }
 
-    /// Sends one of the finder's frames.
+    /// Sends a server's request to a gateway, in the same visit as the last if that has been answered.
+    pub fn call_for_pool(
+        &mut self,
+        now: Time,
+        guard: &HandshakeGuard,
+        config: &Config,
+        key: PublicKey,
+        path: Path,
+        frame: &[u8],
+    ) {
+        let can_go_on = |Open { visit, heard, pool, .. }: &Open| {
+            (visit.key, visit.path.remote, pool.received) == (key, path.remote, pool.sent)
+                && (1..MOST_POOL_FRAMES).contains(&pool.sent)
+                && now - *heard < ROUND * 2
+        };
+        if let Some((&number, open)) = self.open.iter_mut().find(|it| can_go_on(it.1)) {
+            open.pool.sent += 1;
+            return self.send(number, frame);
+        }
+        self.call(now, guard, config, key, path);
+        let talk = PoolTalk { opening: Some(frame.into()), sent: 1, ..PoolTalk::default() };
+        self.open.entry(self.last_number).and_modify(|it| it.pool = talk);
+    }
+
+    /// The visitor has a seat in a pool, and may have the policy.
+    pub fn let_in(&mut self, visit: u8) {
+        self.open.entry(visit).and_modify(|it| it.pool.is_let_in = true);
+    }
+
+    /// Tells a gateway which policy this member holds, so that it fetches a newer one.
+    pub fn compare_policies(&mut self, visit: u8, config: &Config) {
+        summary(config).into_iter().for_each(|own| self.send(visit, &PolicyFrame::Have(own).encode()));
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.open.values().any(|it| it.fetch.is_some())
+    }
+
+    /// Sends a frame of the finder's, or for a pool.
     pub fn send(&mut self, visit: u8, frame: &[u8]) {
         if let Some(Open { visit, .. }) = self.open.get_mut(&visit) {
             self.outbox.extend(visit.seal(frame).map(|it| (it, visit.path)));
@@ -213,7 +295,7 @@ impl Visits {
 
     /// Takes up a visit that has the last [free number](Self::free_number), and sends its handshake message.
     fn begin(&mut self, now: Time, config: &Config, (visit, message): (Visit, Vec<u8>)) {
-        if self.open.len() == MOST_VISITS {
+        if self.open.len() >= if is_gateway(config) { MOST_AT_A_GATEWAY } else { MOST_VISITS } {
             let spare = self.open.iter().filter(|(_, it)| !it.is_known || now - it.heard >= ROUND);
             let Some((&number, _)) = spare.min_by_key(|(_, it)| it.heard) else { return };
             self.open.remove(&number);
@@ -224,7 +306,15 @@ impl Visits {
         self.outbox.push((message, visit.path));
         self.open.insert(
             self.last_number,
-            Open { visit, heard: now, is_known, is_for_finder: false, offer: None, fetch: None },
+            Open {
+                visit,
+                heard: now,
+                is_known,
+                is_for_finder: false,
+                pool: PoolTalk::default(),
+                offer: None,
+                fetch: None,
+            },
         );
     }
 
@@ -249,7 +339,7 @@ impl Visits {
             }
         }
         while let Some((number, digest, index)) = self.sending.poll(now, |_| Span::ZERO) {
-            let open = self.open.get_mut(&(number.0 as u8)).filter(|it| is_listed(config, &it.visit.key));
+            let open = self.open.get_mut(&(number.0 as u8)).filter(|it| it.may_have_policy(config));
             if let Some((open, piece)) = open.zip(piece(config, digest, index)) {
                 open.send(&mut self.outbox, piece);
             }

@@ -296,10 +296,13 @@ impl Prefixes {
 
     /// Gives the directory those of the node's prefixes that pass the filter: its record's, or else the last run's.
     pub fn read_record(&mut self, cx: &mut Context, now: Time, node: NodeId) {
+        self.follow_holder(cx, node);
         // A revoked node may still be heard through nodes that hold no policy. Its word must add no guard.
         let is_revoked = self.is_revoked(node);
         self.forgotten.extend((is_revoked && !cx.routed.contains(&node)).then_some(node));
-        let record = cx.router.record(node).filter(|_| !self.forgotten.contains(&node) && !is_revoked);
+        let is_trusted = cx.trusted_record(node).is_some();
+        let record =
+            cx.router.record(node).filter(|_| is_trusted && !self.forgotten.contains(&node) && !is_revoked);
         if record.is_some() {
             self.known.end_claims(node);
         }

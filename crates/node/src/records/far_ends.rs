@@ -40,6 +40,8 @@ struct Used {
     unrouted: Option<Range<Time>>,
     /// Other nodes have served all its networks in use since its route went.
     is_replaced: bool,
+    /// It was a pool's member, and is no longer missed.
+    has_left: bool,
     networks: Networks,
     /// As in [`FarEnd`].
     refused: Vec<Range<Time>>,
@@ -71,8 +73,9 @@ impl Used {
     }
 
     fn place(&self, cx: &Context, now: Time, node: NodeId) -> FarPlace {
-        let (name, site, networks) =
-            (self.name.clone(), self.site.clone(), self.networks.prefixes().collect());
+        // A pool's members come and go for ever, so they are remembered under its name.
+        let name = cx.pool_of(node).map_or(&self.name, |it| &it.name);
+        let (name, site, networks) = (name.clone(), self.site.clone(), self.networks.prefixes().collect());
         FarPlace { id: node.0, name, site, networks, until: date(cx, now, self.last) }
     }
 }
@@ -242,6 +245,7 @@ impl FarEnds {
         }
         let mut left = Vec::new();
         for (&node, used) in &mut self.used {
+            used.has_left = cx.is_vacant(node);
             self.is_saved &= !used.networks.follow(now, node, prefixes.directory());
             let networks = std::mem::take(&mut used.networks.dropped);
             left.extend((!networks.is_empty()).then(|| FarPlace { networks, ..used.place(cx, now, node) }));
@@ -256,7 +260,7 @@ impl FarEnds {
     /// For each node whose packets the host may have refused since this time: its site, its classes, and how long it had
     /// been out of reach by then.
     pub fn refusals(&self, since: Time) -> impl Iterator<Item = (&str, &BTreeSet<String>, Span)> {
-        self.used.values().filter_map(move |it| {
+        self.used.values().filter(|it| !it.has_left).filter_map(move |it| {
             let lengths = it.refused.iter().filter(|it| it.end > since).map(|it| it.end - it.start);
             Some((&*it.site, &it.classes, lengths.max()?))
         })
@@ -267,7 +271,10 @@ impl FarEnds {
         let is_lost =
             move |it: &Used| !it.is_replaced && it.lost_at().is_some_and(|at| now - at > BRIDGED_FOR);
         let is_stranded = |it: &Used| lasting_since(it.networks.stranded.as_ref()).is_some();
-        self.used.values().filter(move |it| is_lost(it) || is_stranded(it)).map(|it| &*it.site)
+        self.used
+            .values()
+            .filter(move |it| !it.has_left && (is_lost(it) || is_stranded(it)))
+            .map(|it| &*it.site)
     }
 
     /// Whether one of the `guards` may be refusing traffic that only a lost state knew of.

@@ -61,7 +61,14 @@ impl Records {
         let retold = self.recorder.as_told(Observed::new(cx, now, peers), event);
         self.log.event(cx, now, peers, event, Circumstances { had_traffic, evaded: retold.is_some() });
         let event = retold.as_ref().unwrap_or(event);
-        self.recorder.event(Observed::new(cx, now, peers), event);
+        // Members join and leave all day, which is nothing that has happened to a route or a tunnel.
+        match *event {
+            Event::Route { dest, .. } if cx.is_vacant(dest) => return self.forget(dest),
+            Event::LinkDown { neighbour, .. } if cx.is_vacant(neighbour) => {}
+            Event::LinkUp { link, neighbour }
+                if cx.pool_of(neighbour).is_some() && peers.get(link).downs == 0 => {}
+            _ => self.recorder.event(Observed::new(cx, now, peers), event),
+        }
         let table = cx.router.table();
         let next_hop = |dest| Some(table.port(table.next_hop(dest)?)?.neighbour);
         match *event {
@@ -76,6 +83,12 @@ impl Records {
             }
             _ => {}
         }
+    }
+
+    /// The next holder of a pool's id begins with no past.
+    pub fn forget(&mut self, node: NodeId) {
+        self.recorder.forget(node);
+        self.recent.forget(node);
     }
 
     pub fn node_drained(&mut self, cx: &mut Context, now: Time, peers: &Peers, drained: bool) {

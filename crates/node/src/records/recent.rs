@@ -26,6 +26,10 @@ impl Recent {
         entries.push_front(entry);
     }
 
+    pub fn forget(&mut self, dest: NodeId) {
+        self.0.remove(&dest);
+    }
+
     /// The latest first.
     pub fn of(&self, dest: NodeId) -> impl Iterator<Item = &RouteChange> {
         self.0.get(&dest).into_iter().flatten()

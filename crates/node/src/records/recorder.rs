@@ -288,6 +288,10 @@ impl Recorder {
         }
     }
 
+    pub fn forget(&mut self, dest: NodeId) {
+        self.routes.remove(&dest);
+    }
+
     fn route(&mut self, seen: Observed<'_>, dest: NodeId, cause: Cause) {
         let hop = seen.router.next_hop_view(dest).filter(|_| cause != Cause::Lost);
         let new = hop.map(|hop| Route::new(hop, &self.map));

@@ -12,6 +12,7 @@ use ipnet::IpNet;
 use neap_config::PeerConfig;
 use neap_core::NodeId;
 use neap_packet::{Guards, SavedAnycast};
+use neap_pool::SavedRow;
 use serde::{Deserialize, Serialize};
 
 pub use self::far_ends::{FarPlace, FarUse, SavedFarEnds, SavedTenantUse};
@@ -44,6 +45,9 @@ pub struct Saved {
     /// Which node has which of the connections that enter here for each anycast address.
     pub anycast: BTreeMap<IpAddr, SavedAnycast>,
     pub reached: Reached,
+    /// Who holds the ids of the pools of which this node is a gateway.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub roll: Vec<SavedRow>,
     #[serde(flatten)]
     pub far_ends: SavedFarEnds,
 }
@@ -59,6 +63,7 @@ pub enum Update {
     Standbys(BTreeMap<IpNet, u16>),
     Anycast(BTreeMap<IpAddr, SavedAnycast>),
     Reached(Reached),
+    Roll(Vec<SavedRow>),
     FarEnds(SavedFarEnds),
 }
 
@@ -83,6 +88,7 @@ impl Saved {
             Update::Standbys(standbys) => self.standbys = standbys,
             Update::Anycast(anycast) => self.anycast = anycast,
             Update::Reached(reached) => self.reached = reached,
+            Update::Roll(roll) => self.roll = roll,
             Update::FarEnds(far_ends) => self.far_ends = far_ends,
         }
     }

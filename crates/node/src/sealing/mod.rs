@@ -121,6 +121,14 @@ impl Sealing {
         }
     }
 
+    /// These ids of pools may have other holders.
+    pub fn follow_members(&mut self, cx: &Context, now: Time, ids: &BTreeSet<NodeId>) {
+        ids.iter().for_each(|&node| self.keys.follow_member(cx.roll.as_ref(), node));
+        if let Some(exchange) = self.exchange.as_mut().filter(|_| !ids.is_empty()) {
+            exchange.follow(now, &self.keys, self.keys.listed(), self.life);
+        }
+    }
+
     /// For this node's record, if it seals.
     pub fn run(&self) -> Option<u32> {
         self.requirements.strict_from().and(self.exchange.as_ref()).map(Exchange::run)

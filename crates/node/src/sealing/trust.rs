@@ -1,12 +1,14 @@
-//! The keys by which sessions are agreed: this node's own, and those that the policy's directory gives the others.
+//! The keys by which sessions are agreed: this node's own, those that the policy's directory gives the others, and
+//! those in the seats of the pools' members.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use neap_config::Config;
 use neap_config::keys::PublicKey;
 use neap_config::policy::Policy;
 use neap_core::{NodeId, Span, Time};
+use neap_pool::{Roll, Seat};
 use neap_sealing::{OwnKey, Trust};
 
 /// Other nodes may go on calling a key for this long after it has left our directory, as theirs may be older.
@@ -18,11 +20,13 @@ pub struct Keys {
     own: Vec<Arc<OwnKey>>,
     former_until: Time,
     policy: Option<Arc<Policy>>,
+    /// As in the roll. An id has no seat if its holder has been revoked, or only another node has told of it.
+    members: BTreeMap<NodeId, Option<Arc<Seat>>>,
 }
 
 impl Keys {
     pub fn new(me: NodeId) -> Self {
-        Self { me, own: Vec::new(), former_until: Time::NEVER, policy: None }
+        Self { me, own: Vec::new(), former_until: Time::NEVER, policy: None, members: BTreeMap::new() }
     }
 
     /// Says whether anything has changed.
@@ -50,6 +54,13 @@ impl Keys {
         before.0 != self.policy || !before.1.iter().eq(self.own.iter().map(|it| &it.public))
     }
 
+    pub fn follow_member(&mut self, roll: Option<&Roll>, node: NodeId) {
+        match roll.filter(|it| it.has(node)) {
+            Some(roll) => self.members.insert(node, roll.seat(node).cloned()),
+            None => self.members.remove(&node),
+        };
+    }
+
     /// When [`Self::follow`] must next be called, even for the same configuration.
     pub fn deadline(&self) -> Time {
         self.former_until
@@ -58,7 +69,11 @@ impl Keys {
     /// The nodes that have keys.
     pub fn listed(&self) -> BTreeSet<NodeId> {
         let places = self.policy.iter().flat_map(|it| &it.directory).flat_map(|it| &it.places);
-        places.filter(|(_, place)| !place.keys.is_empty()).map(|(&node, _)| node).collect()
+        places
+            .filter(|(_, place)| !place.keys.is_empty())
+            .map(|(&node, _)| node)
+            .chain(self.members.keys().copied())
+            .collect()
     }
 
     /// Why this node can agree on a session with nobody.
@@ -82,14 +97,19 @@ impl Trust for Keys {
     /// This and [`Self::listed`] are all that say which key is whose.
     fn keys_of(&self, node: NodeId) -> Vec<[u8; 32]> {
         let place = self.policy.as_ref().and_then(|it| it.directory.as_ref()?.places.get(&node));
-        let keys = place.into_iter().flat_map(|it| &it.keys).map(|key| key.0);
+        let seat = self.members.get(&node).into_iter().flatten().filter(|it| it.is_authentic());
+        let keys =
+            place.into_iter().flat_map(|it| &it.keys).chain(seat.map(|it| &it.pass.key)).map(|key| key.0);
         keys.filter(|key| !self.is_revoked(node, key)).collect()
     }
 
     fn is_revoked(&self, node: NodeId, key: &[u8; 32]) -> bool {
-        let policy = self.policy.as_ref();
-        policy.is_some_and(|it| {
-            it.revoked_ids.contains_key(&node) || it.revoked_keys.contains(&PublicKey(*key))
-        })
+        // The former holder of an id is another server, whose sessions must not outlast it by a moment.
+        let is_former =
+            self.members.get(&node).is_some_and(|it| it.as_ref().is_none_or(|it| it.pass.key.0 != *key));
+        is_former
+            || self.policy.as_ref().is_some_and(|it| {
+                it.revoked_ids.contains_key(&node) || it.revoked_keys.contains(&PublicKey(*key))
+            })
     }
 }

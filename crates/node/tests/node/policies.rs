@@ -5,6 +5,7 @@ mod exits;
 mod found;
 mod harm;
 mod lasting;
+mod pools;
 mod runbooks;
 mod seeded;
 

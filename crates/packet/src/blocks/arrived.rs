@@ -174,6 +174,12 @@ impl ArrivedBlocks {
         BlockReports { blocks, uncounted: latest.map(|&(at, cause)| (now - at, cause)) }
     }
 
+    /// Whether a block that began since then has yet to be reported.
+    pub fn has_unreported(&self, since: Time) -> bool {
+        let is_unreported = |it: &Block| !it.is_reported && it.began >= since;
+        self.table.shards().any(|shard| shard.values().flat_map(|it| &it.blocks).any(is_unreported))
+    }
+
     pub fn sweep(&self, now: Time) {
         self.uncounted.lock().retain(|_, (at, _)| now - *at < KEPT_FOR);
         for mut shard in self.table.shards() {

@@ -15,7 +15,7 @@ use crate::ingress::view::View;
 use crate::map::{Step, length};
 use crate::wire::{Body, PathSkew, Poll, Probe, Purpose, Receipt};
 use crate::{
-    BlockQuery, Flow, FlowId, FlowKind, InStep, NodeId, PathId, PathLabel, PathTest, Priority, Span,
+    BlockQuery, Flow, FlowId, FlowKind, InStep, NodeId, PathId, PathLabel, PathTest, Priority, Record, Span,
     StreamCount, StreamId, StreamMeter, Time,
 };
 
@@ -158,7 +158,10 @@ impl Watch {
         let has_enough =
             f64::from(streams.iter().map(unpolled).fold(0, u32::saturating_add)).max(expected) >= FEW_PACKETS;
         let is_urgent = self.is_urgent(now);
+        // A pool's member that leaves waits until its blocks have been reported.
+        let is_leaving = node.vector.record(dest).and_then(Record::seat).is_some_and(|it| it.1);
         let is_due = has_enough
+            || is_leaving
             || is_urgent
             || now - self.answered >= POLL_AT_LAST
             || self.suspicions(now).count() > 0;

@@ -33,8 +33,8 @@ const LINGER: Span = Span::secs(10);
 
 /// As in the daemon, a packet that can wait causes no turn.
 #[derive(Default)]
-struct Inbox {
-    mail: Mail,
+pub(super) struct Inbox {
+    pub mail: Mail,
     is_urgent: AtomicBool,
 }
 
@@ -144,6 +144,7 @@ pub struct Machine {
     /// The kernel's routes for the overlay's prefixes, and until when each leads into the device. After that it is a guard.
     routes: BTreeMap<IpNet, Time>,
     daemon: Option<Daemon>,
+    pub(super) membership: super::member::Membership,
     /// The keeper's notes, and until when it has them.
     pub handover: Option<Vec<u8>>,
     connections: Arc<Mutex<Vec<u8>>>,
@@ -180,13 +181,14 @@ impl Machine {
             answers: BTreeMap::new(),
             routes: BTreeMap::new(),
             daemon: None,
+            membership: Default::default(),
             handover: None,
             connections: Arc::default(),
             kept_until: Time(0),
         }
     }
 
-    fn file(&self) -> Config {
+    pub(super) fn file(&self) -> Config {
         let mut config = Config::parse("neap.toml".as_ref(), &self.config).unwrap();
         config.encryption.key = Some(self.key.clone());
         Config { version: Config::version_of(&self.config), ..config }
@@ -287,9 +289,21 @@ impl Machine {
         self.routes.contains_key(&prefix.parse().unwrap())
     }
 
+    pub(super) fn stored_settings(&self) -> Settings {
+        let stored = self.disk.policy.as_ref().and_then(|text| Policy::parse("policy".as_ref(), text).ok());
+        Settings::new(self.file(), stored)
+    }
+
     pub fn start(&mut self, now: Now, seed: u64) {
         assert!(!self.is_running());
-        let now = self.clock.both_at(now);
+        let (now, settings) = (self.clock.both_at(now), self.stored_settings());
+        match settings.in_force.is_member() {
+            true => self.await_seat(now.time, seed),
+            false => self.run(now, seed, settings),
+        }
+    }
+
+    pub(super) fn run(&mut self, now: Now, seed: u64, settings: Settings) {
         let is_kept = now.time < self.kept_until;
         self.io = if is_kept { self.io.restart() } else { Memory::new() };
         self.io.set_time(now.time);
@@ -297,8 +311,7 @@ impl Machine {
         if let Some(dir) = &self.sla_dir {
             self.sla = neap_history::sla::Store::new(Some(dir.path().into()));
         }
-        let stored = self.disk.policy.as_ref().and_then(|text| Policy::parse("policy".as_ref(), text).ok());
-        let settings = Settings::new(self.file(), stored);
+
         let (host, inbox) = (self.host(settings.in_force.clone()), Arc::<Inbox>::default());
         let plane = Arc::new(Plane::new(Snapshot::empty(&host.config), self.io.clone(), inbox.clone()));
         plane.listen(&host.config).unwrap();
@@ -344,6 +357,7 @@ impl Machine {
         self.disk.writing = None;
         self.disk.is_due = false;
         self.daemon = None;
+        self.membership.stop_waiting();
         self.kept_until = now + KEPT_FOR;
     }
 
@@ -360,6 +374,7 @@ impl Machine {
 
     pub fn due(&self) -> Time {
         match self.daemon.as_ref().filter(|_| !self.is_stalled) {
+            None if !self.is_stalled => self.clock.reaches(self.membership.due()),
             None => Time::NEVER,
             Some(daemon) if self.long_turn.contains(&daemon.stepped) => {
                 self.long_turn.end.min(daemon.plane.due())
@@ -380,6 +395,7 @@ impl Machine {
             return;
         }
         let now = self.clock.both_at(now);
+        self.tend_membership(now);
         let Some(Daemon { node, plane, inbox, next_sweep, stepped, key_work, .. }) = &mut self.daemon else {
             return;
         };
@@ -467,10 +483,12 @@ impl Machine {
                     let outcome = self.adopt_policy(now, &packed);
                     self.give(now, Input::PolicyChecked(outcome));
                 }
+                Output::SeatEnded(end) => self.membership.end = Some(end),
                 Output::Exit(handover) => {
                     self.sla.save(true);
                     self.handover = Some(handover);
                     self.kill(now.time);
+                    self.membership.has_exited(now.time);
                 }
                 _ => {}
             }

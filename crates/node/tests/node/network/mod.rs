@@ -5,6 +5,7 @@ mod clock;
 mod commands;
 mod host_clock;
 mod machine;
+mod member;
 mod sealing;
 mod stream;
 mod wire;

@@ -58,7 +58,7 @@ impl Fleet {
         self.network.converge();
     }
 
-    fn add_node(&mut self, node: usize) {
+    pub(super) fn add_node(&mut self, node: usize) {
         self.network.keep_state(node);
         let key = self.network[node].key.public;
         self.inventory += &format!(
@@ -80,7 +80,7 @@ impl Fleet {
         self.network[node].config = self.file_of(node).split("\n# These serve only").next().unwrap().into();
     }
 
-    fn install(&mut self, node: usize) {
+    pub(super) fn install(&mut self, node: usize) {
         self.copy_file(node);
         self.network.start(node);
     }
@@ -97,7 +97,7 @@ impl Fleet {
         (self.network[node].disk.file, self.network[node].disk.policy) = (None, None);
     }
 
-    fn peers_up(&self, node: usize) -> Vec<String> {
+    pub(super) fn peers_up(&self, node: usize) -> Vec<String> {
         let up = self.network.peers(node).into_iter().filter(|it| it.state == PeerState::Up);
         Vec::from_iter(BTreeSet::from_iter(up.map(|it| it.interface)))
     }

@@ -1,0 +1,184 @@
+//! Pools: keeps the [`Roll`] in step with the policy and the members' records, and joins it to the node's two possible parts.
+//!
+//! `gateway` answers servers and has their tunnels, and `member` keeps this node's own seat. `joining` comes before a member's
+//! node can start. Without a pool in the policy there is no roll, and nothing here runs.
+
+mod calls;
+mod gateway;
+mod joining;
+mod member;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use neap_api::control::pools::{MemberStatus, PoolStatus, RollPage};
+use neap_config::PeerConfig;
+use neap_core::{NodeId, Record, Span, Time};
+use neap_pool::{Reply, Request, Roll, SavedRow, Seat};
+
+use self::gateway::Gateway;
+pub use self::joining::Joining;
+use self::member::Member;
+use crate::context::Context;
+use crate::peers::Peers;
+use crate::policy::{Heard, Visits};
+use crate::saved::Update;
+
+/// How often the members' silence is counted. A longer time between two counts is this node's own pause.
+const COUNT_EVERY: Span = Span::millis(500);
+
+pub struct Pools {
+    gateway: Gateway,
+    member: Option<Member>,
+    /// The last run's rows, until there is a policy to read them by.
+    saved: Vec<SavedRow>,
+    counted: Time,
+    is_saved: bool,
+    /// The ids of a roll that has ended with the last pool.
+    dropped: BTreeSet<NodeId>,
+}
+
+impl Pools {
+    pub fn new(cx: &mut Context, now: Time, saved: Vec<SavedRow>) -> Self {
+        let seat = cx.config.seat.as_deref().and_then(Seat::parse);
+        let mut pools = Self {
+            gateway: Gateway::default(),
+            member: seat.map(|it| Member::new(now, it)),
+            saved,
+            counted: now,
+            is_saved: true,
+            dropped: BTreeSet::new(),
+        };
+        pools.follow_config(cx, now);
+        pools
+    }
+
+    pub fn follow_config(&mut self, cx: &mut Context, now: Time) {
+        let Some(policy) = cx.config.policy.clone() else { return };
+        match &mut cx.roll {
+            None if policy.pools.is_empty() => return,
+            None => cx.roll = Some(Roll::new(cx.config.id, policy, &std::mem::take(&mut self.saved))),
+            Some(roll) => roll.follow(policy),
+        }
+        self.hear_all(cx);
+        self.gateway.follow_config(cx, now);
+        if let Some(mut roll) = cx.roll.take_if(|it| it.is_idle()) {
+            self.dropped = roll.take_changed();
+            cx.out.update(Update::Roll(Vec::new()));
+        }
+    }
+
+    /// Call it when the node's record or route has come, before any other part reads that record.
+    pub fn hear(&mut self, cx: &mut Context, node: NodeId) {
+        let Some(roll) = &mut cx.roll else { return };
+        let Some((bytes, has_left)) = cx.router.record(node).and_then(Record::seat) else { return };
+        let known = roll.seat(node).filter(|it| it.bytes() == bytes).cloned();
+        let seat = known.or_else(|| Seat::decode(bytes).map(Arc::new)).filter(|it| it.id == node);
+        if seat.is_some_and(|it| roll.hear(&it)) && has_left {
+            roll.hear_goodbye(node);
+        }
+    }
+
+    fn hear_all(&mut self, cx: &mut Context) {
+        Vec::from_iter(cx.routed.iter().copied()).into_iter().for_each(|node| self.hear(cx, node));
+        if let Some((roll, member)) = cx.roll.as_mut().zip(self.member.as_ref()) {
+            roll.hear(&member.seat);
+        }
+    }
+
+    /// Takes a server's request, or a gateway's reply.
+    pub fn take_visit(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        visits: &mut Visits,
+        heard: &Heard,
+        frame: &[u8],
+    ) {
+        if let Some(request) = Request::decode(frame) {
+            self.gateway.answer(cx, now, visits, heard, &request);
+        } else if let Some((member, reply)) = self.member.as_mut().zip(Reply::decode(frame)) {
+            member.hear(cx, visits, heard, reply);
+        }
+    }
+
+    pub fn deadline(&self, cx: &Context) -> Time {
+        let count = cx.roll.as_ref().map_or(Time::NEVER, |_| self.counted + COUNT_EVERY);
+        count.min(self.member.as_ref().map_or(Time::NEVER, Member::deadline))
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, now: Time, peers: &mut Peers, visits: &mut Visits) {
+        if let Some(member) = &mut self.member {
+            member.advance(cx, now, peers, visits);
+        }
+        self.gateway.take_rolls(cx, now);
+        let Some(roll) = cx.roll.as_mut().filter(|_| now >= self.counted + COUNT_EVERY) else { return };
+        roll.age((now - self.counted).min(COUNT_EVERY * 2));
+        self.counted = now;
+        self.hear_all(cx);
+        self.gateway.ask_for_rolls(cx, now);
+        if !self.is_saved {
+            self.remember(cx);
+            cx.out.save();
+        }
+    }
+
+    pub fn remember(&mut self, cx: &mut Context) {
+        if let Some(roll) = cx.roll.as_ref().filter(|_| !std::mem::replace(&mut self.is_saved, true)) {
+            cx.out.update(Update::Roll(roll.save()));
+        }
+    }
+
+    /// The ids whose holders may have come, gone or changed.
+    pub fn take_changed(&mut self, cx: &mut Context) -> BTreeSet<NodeId> {
+        cx.roll.as_mut().map_or_else(|| std::mem::take(&mut self.dropped), Roll::take_changed)
+    }
+
+    /// Whether one of these ids is in a pool of which this node is a gateway. Its [peers](Self::peers) may then have changed.
+    pub fn concern_own(&mut self, cx: &Context, ids: &BTreeSet<NodeId>) -> bool {
+        let is_own =
+            |roll: &Roll| roll.own_pools().any(|pool| ids.iter().any(|&it| pool.block_of(it).is_some()));
+        let do_concern = cx.roll.as_ref().is_some_and(is_own);
+        self.is_saved &= !do_concern;
+        do_concern
+    }
+
+    /// The members that this node has tunnels for.
+    pub fn peers(&self, cx: &Context) -> Vec<(NodeId, PeerConfig)> {
+        gateway::peers(cx)
+    }
+
+    /// Puts a member's seat in its record.
+    pub fn mark(&self, record: &mut Record) {
+        if let Some(member) = &self.member {
+            record.set_seat(member.seat.bytes(), member.is_leaving());
+        }
+    }
+
+    /// Fails on a node that is no member.
+    pub fn leave(&mut self, cx: &mut Context, now: Time) -> Result<(), &'static str> {
+        let member = self.member.as_mut();
+        member.map(|it| it.leave(cx, now)).ok_or("this node is no member of a pool")
+    }
+
+    /// Whether this node's seat has ended, so that it must stop.
+    pub fn must_stop(&mut self, cx: &Context, now: Time) -> bool {
+        self.member.as_mut().is_some_and(|it| it.must_stop(cx, now))
+    }
+}
+
+/// What it says of itself.
+impl Pools {
+    pub fn member_status(&self) -> Option<MemberStatus> {
+        self.member.as_ref().map(Member::status)
+    }
+
+    pub fn status(&self, cx: &Context, now: Time) -> Vec<PoolStatus> {
+        self.gateway.status(cx, now)
+    }
+
+    pub fn page(cx: &Context, pool: &str, from: u16) -> RollPage {
+        let (rows, next) = cx.roll.as_ref().map(|it| it.page(pool, NodeId(from))).unwrap_or_default();
+        RollPage { rows, next: next.map(|it| it.0) }
+    }
+}
