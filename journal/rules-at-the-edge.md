@@ -15,6 +15,10 @@ We took the second. A relay needs no policy, so one with an old or empty disk is
 
 An ICMP error and an anycast answer quote the packet, so they go back along its trail, bound as it was. The relay that makes one need not know the tenant.
 
+## One version whole
+
+The seeded test found a packet that neither the old policy nor the new allowed. One edit tagged a node and metered the tunnel to it. The ingress had the new tags, while the map and the relay still had the old word on the tunnel. So `never` now also keeps off what the ingress's own policy calls metered. That goes by pairs of nodes, so it does not cover one of two parallel tunnels.
+
 ## Rules are made on demand
 
 A thousand tenants could form half a million pairs. So a pair of lists and a class's word become a rule only when a packet has them. That packet waits in the queue that holds packets through restarts, for one turn of the control thread. The book of rules is published with the table that obeys it. With no rule set, a packet's terms are the default and nothing is looked up.

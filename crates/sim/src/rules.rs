@@ -27,7 +27,10 @@ pub fn rules(scenario: &Scenario) -> BTreeMap<RuleId, Rule> {
         };
         let admitted =
             || Arc::new((0..scenario.nodes.len()).filter(|&it| rule.admits(it)).map(node_id).collect());
-        (rule_id(scenario, index), Rule { metered, nodes: (!rule.within.is_empty()).then(admitted) })
+        (
+            rule_id(scenario, index),
+            Rule { metered, nodes: (!rule.within.is_empty()).then(admitted), barred: None },
+        )
     };
     scenario.rules.iter().enumerate().map(rule).filter(|(id, _)| *id >= RuleId::FIRST_FREE).collect()
 }

@@ -3,7 +3,7 @@
 //! Each tunnel stands once, with the node that has the lower id. It is an interface if it names one, or if an end
 //! has no key, and is encrypted otherwise. Most tunnels have nothing of their own to say, and take only an id in the text.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use neap_core::{NodeId, Rate};
@@ -117,6 +117,14 @@ struct RawTunnel {
 }
 
 impl Directory {
+    /// The ends of the tunnels that are metered, and beside which none is listed that is not.
+    pub fn metered_pairs(&self) -> BTreeSet<[NodeId; 2]> {
+        let is_metered = |it: &&Tunnel| it.details.as_ref().is_some_and(|it| it.metered == Some(true));
+        let mut pairs = BTreeSet::from_iter(self.tunnels.iter().filter(is_metered).map(|it| it.ends));
+        self.tunnels.iter().filter(|it| !is_metered(it)).for_each(|it| _ = pairs.remove(&it.ends));
+        pairs
+    }
+
     pub fn node_with_key(&self, key: &PublicKey) -> Option<NodeId> {
         self.by_key.get(key).copied()
     }

@@ -6,8 +6,10 @@ use crate::{Metered, Metric, Rule};
 
 impl Rule {
     fn allows(&self, step: &Step) -> bool {
-        self.admits(step.tunnel.owner)
-            && self.admits(step.to)
+        let (from, to) = (step.tunnel.owner, step.to);
+        self.admits(from)
+            && self.admits(to)
+            && self.barred.as_ref().is_none_or(|it| !it.contains(&[from.min(to), from.max(to)]))
             && (self.metered != Metered::Never || !step.is_metered())
     }
 

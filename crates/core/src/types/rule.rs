@@ -26,6 +26,8 @@ pub struct Rule {
     pub metered: Metered,
     /// The only nodes that the flow's packets may visit, the two ends included.
     pub nodes: Option<Arc<BTreeSet<NodeId>>>,
+    /// Neighbours, the lower id first, whose tunnels a rule that is bound may not use, whatever the map says of them.
+    pub barred: Option<Arc<BTreeSet<[NodeId; 2]>>>,
 }
 
 impl Rule {
@@ -45,7 +47,12 @@ impl Rule {
             (a, b) => a.min(b),
         };
         let both = self.nodes.as_ref().zip(other.nodes.as_ref()).map(|(a, b)| Arc::new(&**a & &**b));
-        Self { metered, nodes: both.or(self.nodes.clone()).or(other.nodes.clone()) }
+        let either = self.barred.as_ref().zip(other.barred.as_ref()).map(|(a, b)| Arc::new(&**a | &**b));
+        Self {
+            metered,
+            nodes: both.or(self.nodes.clone()).or(other.nodes.clone()),
+            barred: either.or(self.barred.clone()).or(other.barred.clone()),
+        }
     }
 
     /// Whether the vector's path is the best one for the rule's flows, so that they need no path of their own.

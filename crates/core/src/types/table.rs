@@ -344,8 +344,8 @@ impl Table {
     }
 
     pub fn rule(&self, id: RuleId) -> Option<&Rule> {
-        static OVERFLOW: Rule = Rule { metered: Metered::Overflow, nodes: None };
-        static FAILURE: Rule = Rule { metered: Metered::Failure, nodes: None };
+        static OVERFLOW: Rule = Rule { metered: Metered::Overflow, nodes: None, barred: None };
+        static FAILURE: Rule = Rule { metered: Metered::Failure, nodes: None, barred: None };
         match id {
             RuleId::OVERFLOW => Some(&OVERFLOW),
             RuleId::FAILURE => Some(&FAILURE),

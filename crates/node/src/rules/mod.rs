@@ -24,6 +24,8 @@ pub struct Rules {
     /// What each node's record said when the core was last given the rules, unless it must be given them again.
     told: Option<BTreeMap<NodeId, Standing>>,
     substitutes: Substitutes,
+    /// While a policy spreads, the map has the word of other versions. With this a packet keeps to one version whole.
+    metered_pairs: Option<Arc<BTreeSet<[NodeId; 2]>>>,
     /// For this node's record.
     pub digest: u32,
 }
@@ -73,6 +75,7 @@ impl Rules {
             words.contains(&terms.metered)
                 && tenants.regions.bounds(terms.region).iter().all(|it| lists.contains(it))
         });
+        self.metered_pairs = cx.config.directory().map(|it| Arc::new(it.metered_pairs()));
         self.substitutes.keep_rules(&self.book.ids.values().copied().collect());
         (self.book.awaits_policy, self.told, self.is_published) = (awaits_policy, None, false);
         let all = constraints(&cx.config.classes, &tenants.rules());
@@ -134,7 +137,8 @@ impl Rules {
     fn tell_core(&mut self, cx: &mut Context, now: Time) {
         if self.told.is_none() {
             let rule = |(&terms, &id): (&Terms, _)| {
-                (id, Rule { metered: terms.metered, nodes: allowed_nodes(cx, terms) })
+                let barred = self.metered_pairs.clone().filter(|_| terms.metered == Metered::Never);
+                (id, Rule { metered: terms.metered, nodes: allowed_nodes(cx, terms), barred })
             };
             let rules = self.book.ids.iter().map(rule).collect();
             cx.router.set_rules(now, rules);

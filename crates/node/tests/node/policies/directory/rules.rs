@@ -373,6 +373,21 @@ fn packets_that_wait_for_an_allowed_path_hold_up_no_others_between_their_hosts()
 }
 
 #[test]
+fn while_a_policy_spreads_no_packet_gets_its_tags_from_one_version_and_its_metered_tunnels_from_another() {
+    let tunnels = [(1, 2, 5), (2, 3, 400), (3, 4, 5)];
+    let outside = Places { eu: [1, 2, 3].into(), metered: [].into(), ..ways() };
+    let metered = Places { eu: [1, 2, 3, 4].into(), metered: [(3, 4)].into(), ..ways() };
+    let mut it = Ruled::new(&tunnels, false).start(&outside);
+    let streams = [(1, 4), (4, 1)].map(|(from, to)| it.stream(Kind::AcmeBackup, from, to));
+    for places in [&metered, &outside] {
+        it.run_for(Span::secs(5));
+        it.apply(places);
+    }
+    it.run_for(Span::secs(5));
+    assert!(streams.iter().all(|&stream| it.fleet.network[stream].arrived.is_empty()));
+}
+
+#[test]
 fn a_drain_is_unsafe_if_a_rule_allows_no_way_round() {
     let places = Places { eu: [1, 2, 3, 4, 5].into(), ..ways() };
     let mut it = Ruled::new(&WAYS, false).start(&places);
