@@ -350,3 +350,15 @@ fn a_node_with_a_metered_tunnel_finds_others_only_if_told_to_and_they_are_metere
     assert_eq!(run(json!(true), true), [Some(5); 2]);
     assert_eq!(run(json!(true), false), [None, Some(5)]);
 }
+
+#[test]
+fn a_bound_flow_leaves_a_hole_as_soon_as_it_has_an_allowed_way_round() {
+    let hole = json!({"at_s": 5, "do": "set", "a": "eu-1", "b": "eu-b", "max_bytes": 400});
+    let flows = json!([european("eu-a", "eu-b", 1.0)]);
+    let run = Run::new(20, json!(europe()), flows.clone(), json!([hole]));
+    assert!(run.report.outage_s.all.max < 2.0 && run.delay_ms(0, 8.0) == Some(30), "{}", run.report);
+
+    let [cut, mend] = cut(2, 20, "eu-2", "eu-b");
+    let run = Run::new(35, json!(europe()), flows, json!([cut, hole, mend]));
+    assert_eq!(run.delay_ms(0, 28.0), Some(30), "{}", run.report);
+}

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use neap_scenario::Scenario;
-use neap_sim::search::{Family, scenario};
+use neap_sim::search::{Family, Trial, scenario};
 use neap_sim::{Options, simulate};
 use rayon::prelude::*;
 
@@ -71,6 +71,17 @@ fn random_sites_with_leaves_never_loop_restart_unsafely_or_panic_and_fail_no_mor
 #[test]
 fn with_a_tenth_of_the_flows_protected_nothing_is_delivered_twice_and_no_verdict_fails_more_often() {
     Rates { known: RATES, batch: 300 }.assert(|seeds| search(Family::Protected, seeds));
+}
+
+/// Every fourth seed is of the family at peak, which has other rates.
+#[test]
+fn with_rules_no_packet_is_ever_out_of_bounds_and_no_verdict_fails_more_often() {
+    let known = [RATES, &[("rules", 0.005)]].concat();
+    let run = |draw: u64| {
+        let trial = Trial::run(Family::Rules, draw / 3 * 4 + [0, 1, 3][(draw % 3) as usize]);
+        (trial.replay_command(), trial.report.as_ref().map_or(vec!["panic".into()], failures))
+    };
+    Rates { known: &known, batch: 90 }.assert(|draws| draws.into_par_iter().map(run).collect());
 }
 
 #[test]

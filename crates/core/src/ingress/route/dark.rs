@@ -197,14 +197,17 @@ impl Route {
             Some(hop) => hop.cost + Metric(FULL.0 * u32::from(hop.full)),
             None => step.cost,
         };
+        let hole = |step: &Step| {
+            let reported =
+                reports.get(step.tunnel).filter(|_| !graph.rule.follows_vector()).and_then(|hop| hop.fits);
+            reported.or(graph.holes.get(&step.tunnel).copied())
+        };
         let passes = |step: &Step| {
-            let hole = graph.holes.get(&step.tunnel);
-            hole.is_none_or(|&fits| flows.iter().all(|flow| flow.largest <= fits && !flow.elastic))
+            hole(step).is_none_or(|fits| flows.iter().all(|flow| flow.largest <= fits && !flow.elastic))
         };
         let may_deliver = |way: &Vec<Step>| faults.iter().all(|it| it.mended || !it.lies_on(way));
         let ordinary = graph.shortest(self.dest, Metric::INFINITE, |step| {
-            (!graph.holes.contains_key(&step.tunnel))
-                .then(|| cost(step) + Metric(SUSPECT.0 * suspicions(step)))
+            hole(step).is_none().then(|| cost(step) + Metric(SUSPECT.0 * suspicions(step)))
         });
         let last_resort = || {
             graph.lightest(self.dest, |step| {

@@ -179,8 +179,9 @@ impl Route {
 
     /// The best path that the map has for the rule. One that has been found dark is better than none.
     fn best_way(&self, node: &View<'_>, cx: &mut Context, id: RuleId) -> Option<Vec<Step>> {
-        let mut flows = node.running().flows.to_vec();
-        flows.retain(|flow| (flow.dest, flow.rule) == (self.dest, id));
+        let running = node.running().flows;
+        let flows =
+            Vec::from_iter(running.iter().copied().filter(|flow| (flow.dest, flow.rule) == (self.dest, id)));
         self.way_out(node, cx, id, &flows).or_else(|| self.least_suspect_way(node, cx, id, &[], &[]))
     }
 
@@ -232,6 +233,7 @@ impl Route {
             now - home.used < KEPT_IDLE
         });
         let mut has_changed = self.homes.len() != before;
+        self.leave_endured_holes(node, cx);
         for (id, old) in Vec::from_iter(self.homes.keys().filter_map(|&id| Some((id, self.home(id)?)))) {
             let rule = self.homes[&id].rule.clone();
             if !running.contains(&id) {
@@ -250,6 +252,18 @@ impl Route {
             self.rank_for_births(node);
             self.publish(node);
         }
+    }
+
+    /// Drops the paths whose holes were endured for lack of another, if their flows do not pass those and now have one.
+    fn leave_endured_holes(&mut self, node: &mut View<'_>, cx: &mut Context) {
+        let mut dropping = BTreeSet::new();
+        for (id, path) in self.detours().filter(|(_, path)| !path.endured.is_empty()) {
+            let fits = path.hops.iter().filter_map(|hop| hop.fits).min().unwrap_or(u16::MAX);
+            let lost = node.flows(self.dest).into_iter().find(|flow| flow.path == id && flow.largest > fits);
+            let way = lost.and_then(|flow| self.way_out(node, cx, flow.rule, &[flow]));
+            dropping.extend(way.filter(|way| !is_same(way, &path.steps)).map(|_| id));
+        }
+        self.abandon(node, |id, _| dropping.contains(&id));
     }
 
     /// Adds a path for a rule whose home is urgently slow, and that has no running flow to negotiate for one.

@@ -307,6 +307,9 @@ impl Route {
                 .zip(hops)
                 .for_each(|(step, hop)| self.hear_report(node, sent, step.tunnel.owner, hop));
             if let Some(path) = self.paths.get_mut(&id) {
+                let is_poor = |(_, hop): &(&Step, &Hop)| hop.cost >= LAST_RESORT || hop.fits.is_some();
+                path.endured
+                    .retain(|&tunnel| seen.iter().zip(hops).filter(is_poor).any(|it| it.0.tunnel == tunnel));
                 (path.steps, path.hops, path.confirmed) = (seen, hops.to_vec(), sent);
             }
             self.absence.paths.remove(&id);

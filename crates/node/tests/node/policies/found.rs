@@ -167,6 +167,20 @@ fn the_tunnels_of_a_node_that_opts_out_are_emptied_before_they_close() {
 }
 
 #[test]
+fn a_node_with_a_metered_tunnel_finds_another_only_if_told_to_and_then_pays_for_that_too() {
+    let mut fleet = Fleet::star(3, DISCOVER);
+    fleet.inventory = fleet.inventory.replace("b = 'node3'\n", "b = 'node3'\nmetered = true\n");
+    fleet.start_up(3);
+    fleet.network.run_for(Span::secs(100));
+    assert!(fleet.found(2).is_empty() && fleet.found(3).is_empty());
+    fleet.set(3, "discover = true");
+    fleet.applied("");
+    fleet.network.run_for(Span::secs(100));
+    assert_eq!(fleet.found(2), ["node3"]);
+    assert!(fleet.network.peer(2, "node3").metered);
+}
+
+#[test]
 fn a_found_tunnel_that_the_inventory_takes_over_goes_on() {
     let mut fleet = Fleet::with_found_tunnel(|_| {});
     let marked = |fleet: &mut Fleet| map(&mut fleet.network, 1).tunnels.iter().filter(|it| it.found).count();
