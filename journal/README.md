@@ -78,6 +78,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Repairing a sole path: a delayed copy, or parity](protection-on-a-sole-path.md)
 - [Tenants](tenants.md), and why [only the two ends enforce them](tenants-at-the-ends.md)
 - [What flows met: `neap sla`](sla.md)
+- [A customer's month, from the whole fleet](the-fleets-sla.md)
 - [Checks that are safe, unsafe or unknown](checks.md), with bugs 1151, 1153 to 1155, 1175, 1176 and 1220
 - [A dead site's gateways are checked together](a-dead-sites-gateways.md)
 - [The flaps that were left on `bursts`](flaps-left-on-bursts.md)

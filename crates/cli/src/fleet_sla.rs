@@ -3,7 +3,7 @@
 //! All nodes are first told to sum their shares up, so that they read their disks at the same time. Then each share is
 //! fetched in parts. Only a few parts are ever under way, so the nodes' own messages find room beside them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use neap_api::control::errand::{Errand, UNKNOWN};
-use neap_api::control::fleet_sla::{FleetSla, Part, Question};
+use neap_api::control::fleet_sla::{About, FleetSla, Part, Question};
 use neap_api::control::policy::Packed;
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Status, sla};
 use neap_api::map::{FleetMap, NodeState};
 use neap_config::policy::Policy;
-use neap_history::sla::{FleetSum, Share};
+use neap_history::sla::{FleetSum, Holding, Share, Store};
 
 const AT_ONCE: usize = 48;
 /// A reply is lost with any of its datagrams, so each failure halves the size of the parts.
@@ -25,6 +25,9 @@ const PART_SIZES: [usize; 5] = [11_000, 5_500, 2_750, 1_400, 700];
 const FIRST_WAIT: Duration = Duration::from_secs(2);
 /// No sound node's share is larger.
 const MOST_BYTES: usize = 16 << 20;
+/// So many marks fit an errand.
+const MARKS_AT_ONCE: usize = 24;
+const UNREADABLE: &str = "its answer cannot be read";
 
 struct Node {
     id: u16,
@@ -64,13 +67,16 @@ fn site_of(daemon: &dyn Daemon, node: u16) -> Option<String> {
 
 /// Asks one node for the whole of its answer.
 fn fetch(daemon: &dyn Daemon, node: u16, question: &Question) -> Result<Vec<u8>, String> {
-    let (mut whole, mut size, mut failures) = (Vec::new(), 0, 0);
+    let (mut whole, mut size, mut failures, mut first) = (Vec::new(), 0, 0, None);
     loop {
         let bytes = Some(whole.len()..whole.len() + PART_SIZES[size]);
         let request =
             Request::Errand { node: Some(node), errand: Errand::Sla { question: question.clone(), bytes } };
         match control::ask(daemon, &request, FIRST_WAIT * (failures + 1)) {
-            Ok(Part { bytes: Packed(bytes), length }) => {
+            Ok(Part { bytes: Packed(bytes), length, checksum }) => {
+                if *first.get_or_insert(checksum) != checksum {
+                    return Err("it is being asked too much; try again".into());
+                }
                 let is_stuck = bytes.is_empty() || length > MOST_BYTES;
                 whole.extend(bytes);
                 if whole.len() >= length || is_stuck {
@@ -91,6 +97,52 @@ fn fetch(daemon: &dyn Daemon, node: u16, question: &Question) -> Result<Vec<u8>,
     }
 }
 
+/// Brings a gateway's copy of one member's records up to date.
+pub fn copy_records(daemon: &dyn Daemon, own: &Store, member: u16, is_leaving: bool) -> Result<(), String> {
+    own.copy_from(is_leaving, |copied| {
+        let number = getrandom::u32().map_err(|error| error.to_string())?;
+        fetch(daemon, member, &Question { number, query: sla::Query::default(), about: About::Files(copied) })
+    })
+}
+
+/// Adds the records that were not `heard` from their own nodes, each from the gateway that has the fullest copy.
+fn add_former_members(
+    daemon: &dyn Daemon,
+    question: &Question,
+    gateways: &[&Node],
+    heard: &BTreeSet<u64>,
+    sum: &mut FleetSum,
+) {
+    let ask = |gateway: &Node, about| fetch(daemon, gateway.id, &Question { about, ..question.clone() });
+    let holdings = control::for_so_many(daemon, AT_ONCE, gateways, |gateway| {
+        Holding::unpack(&ask(gateway, About::Copies)?).ok_or_else(|| UNREADABLE.to_string())
+    });
+    let mut all = Vec::from_iter(
+        holdings
+            .iter()
+            .zip(gateways)
+            .flat_map(|(held, gateway)| held.iter().flatten().map(|&it| (it, gateway.id))),
+    );
+    all.sort_unstable();
+    let fullest = BTreeMap::from_iter(all.into_iter().map(|(it, gateway)| (it.mark, gateway)));
+    let shares = control::for_so_many(daemon, AT_ONCE, gateways, |gateway| {
+        let marks =
+            fullest.iter().filter(|&(mark, &it)| it == gateway.id && !heard.contains(mark)).map(|it| *it.0);
+        let sum_of = |marks: &[u64]| {
+            Share::unpack(&ask(gateway, About::SumOf(marks.into()))?).ok_or_else(|| UNREADABLE.to_string())
+        };
+        Vec::from_iter(marks).chunks(MARKS_AT_ONCE).map(sum_of).collect::<Result<Vec<_>, _>>()
+    });
+    for ((gateway, held), shares) in gateways.iter().zip(holdings).zip(shares) {
+        match held.and(shares) {
+            Ok(shares) => {
+                shares.into_iter().for_each(|it| sum.add(&format!("former members at {}", gateway.name), it))
+            }
+            Err(why) => sum.add_unheard(&gateway.name, site_of(daemon, gateway.id).as_deref(), why),
+        }
+    }
+}
+
 /// `progress` is told how many nodes are done, and how many there are.
 pub fn gather(
     daemon: &dyn Daemon,
@@ -98,7 +150,8 @@ pub fn gather(
     progress: &(dyn Fn(usize, usize) + Sync),
 ) -> anyhow::Result<FleetSla> {
     let status: Status = control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?;
-    let (nodes, question) = (nodes(daemon)?, Question { number: getrandom::u32()?, query: query.clone() });
+    let (nodes, question) =
+        (nodes(daemon)?, Question { number: getrandom::u32()?, query: query.clone(), about: About::Own });
     control::for_so_many(daemon, AT_ONCE, &nodes, |node| {
         let errand = Errand::Sla { question: question.clone(), bytes: None };
         progress(0, nodes.len());
@@ -112,19 +165,24 @@ pub fn gather(
     control::ask_node::<Part>(daemon, None, errand)?;
 
     let (sum, done) = (Mutex::new(FleetSum::default()), AtomicUsize::new(0));
-    control::for_so_many(daemon, AT_ONCE, &nodes, |Node { id, name, is_reachable }| {
+    let heard = control::for_so_many(daemon, AT_ONCE, &nodes, |Node { id, name, is_reachable }| {
         let bytes =
             if *is_reachable { fetch(daemon, *id, &question) } else { Err("it is unreachable".into()) };
-        let share = bytes.and_then(|it| Share::unpack(&it).ok_or("its answer cannot be read".into()));
+        let share = bytes.and_then(|it| Share::unpack(&it).ok_or(UNREADABLE.into()));
         let site = share.is_err().then(|| site_of(daemon, *id)).flatten();
+        let records = share.as_ref().map_or((None, false), |it| (it.mark, it.has_copies));
         let mut sum = sum.lock().expect("no thread panics with the lock");
         match share {
             Ok(share) => sum.add(name, share),
             Err(why) => sum.add_unheard(name, site.as_deref(), why),
         }
         progress(done.fetch_add(1, Relaxed) + 1, nodes.len());
+        records
     });
-    let report = sum.into_inner().expect("no thread panics with the lock").finish(query.tenant.is_some());
+    let mut sum = sum.into_inner().expect("no thread panics with the lock");
+    let gateways = Vec::from_iter(nodes.iter().zip(&heard).filter(|(_, it)| it.1).map(|it| it.0));
+    add_former_members(daemon, &question, &gateways, &heard.iter().filter_map(|it| it.0).collect(), &mut sum);
+    let report = sum.finish(query.tenant.is_some());
     check_tenant(query, &status, report.rows.is_empty() && report.unheard.is_empty())?;
     Ok(report)
 }

@@ -78,7 +78,7 @@ impl ControlThread {
     ) -> anyhow::Result<(Self, Option<Unsent>)> {
         let store = io.store.clone();
         let history_writer = io.history.clone().writer(move |node| store.name(node))?;
-        let history_reader = HistoryReader::start(io.history.clone())?;
+        let history_reader = HistoryReader::start(io.history.clone(), io.inbox.clone())?;
         let key_workers = KeyWorkers::start(io.inbox.clone())?;
         let notes = io.notes.clone();
         // The file is in memory, so this waits for no disk.

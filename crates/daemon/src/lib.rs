@@ -8,6 +8,7 @@
 
 mod change_log;
 mod control;
+mod copier;
 mod holder;
 mod inbox;
 mod join;

@@ -1,5 +1,6 @@
 //! The thread that reads the history for errands, so that no turn of the node waits for the disk.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Instant;
@@ -10,6 +11,9 @@ use neap_core::{ErrandId, MAX_REPLY};
 use neap_history::Archive;
 use neap_history::sla::Shares;
 use neap_node::HistoryQuestion;
+
+use crate::copier;
+use crate::inbox::Inbox;
 
 /// The questions that may wait for the thread.
 const MOST_WAITING: usize = 16;
@@ -24,7 +28,7 @@ pub enum ReplyTo {
 }
 
 impl ReplyTo {
-    fn send(self, answer: Answer, to_nodes: &mpsc::Sender<(ErrandId, Answer)>) {
+    pub fn send(self, answer: Answer, to_nodes: &mpsc::Sender<(ErrandId, Answer)>) {
         match self {
             Self::Client(client) => drop(client.send(answer)),
             Self::Node(id) => drop(to_nodes.send((id, answer))),
@@ -33,18 +37,24 @@ impl ReplyTo {
     }
 }
 
+type StartCopier = Box<dyn FnOnce() -> io::Result<SyncSender<copier::Job>> + Send>;
+
 pub struct HistoryReader {
     questions: SyncSender<(HistoryQuestion, ReplyTo)>,
     answered: mpsc::Sender<(ErrandId, Answer)>,
     /// The answers for other nodes. They wake nobody, and go out with the node's next turn.
     answers: Receiver<(ErrandId, Answer)>,
+    /// Only a pool's gateway ever starts that thread.
+    copier: LazyCell<io::Result<SyncSender<copier::Job>>, StartCopier>,
 }
 
 impl HistoryReader {
-    pub fn start(history: Arc<Archive>) -> io::Result<Self> {
+    pub fn start(history: Arc<Archive>, inbox: Arc<Inbox>) -> io::Result<Self> {
         let (questions, waiting) = mpsc::sync_channel(MOST_WAITING);
         let (answered, answers) = mpsc::channel();
-        let reader = Self { questions, answered: answered.clone(), answers };
+        let (archive, to_nodes) = (history.clone(), answered.clone());
+        let copier = LazyCell::new(Box::new(move || copier::start(inbox, archive, to_nodes)) as StartCopier);
+        let reader = Self { questions, answered: answered.clone(), answers, copier };
         let read = move || {
             let (mut shares, mut rested) = (Shares::default(), Instant::now());
             for (question, reply_to) in waiting {
@@ -57,6 +67,7 @@ impl HistoryReader {
                         history.recall(&recall, &present, if is_local { usize::MAX } else { MAX_REPLY })
                     }
                     HistoryQuestion::Sla(wanted) => shares.part(&history.sla, &wanted),
+                    HistoryQuestion::Copy(_) => unreachable!("the copier takes those"),
                 };
                 reply_to.send(answer, &answered);
                 if !is_local {
@@ -70,6 +81,10 @@ impl HistoryReader {
 
     /// It never waits. A question that finds no room is refused.
     pub fn ask(&self, question: HistoryQuestion, reply_to: ReplyTo) {
+        // A member that gets no answer leaves without one.
+        if let HistoryQuestion::Copy(members) = question {
+            return drop(self.copier.as_ref().map(|it| it.try_send((members, reply_to))));
+        }
         use mpsc::TrySendError::{Disconnected, Full};
         if let Err(Full((_, reply_to)) | Disconnected((_, reply_to))) =
             self.questions.try_send((question, reply_to))

@@ -1,20 +1,17 @@
 //! What 35 days of figures take on the disk, and how long a query of them all takes.
 //!
-//! It takes the number of sites, and how many minutes apart the minutes with traffic are. Each site has two classes.
+//! It takes the number of sites, how many minutes apart the minutes with traffic are, and the number of tenants. Each has
+//! two classes at each site. The 35 days end now, and stay in the directory `KEEP` if that variable is set.
 
 use std::time::Instant;
 
 use jiff::Timestamp;
 use neap_api::control::Answer;
-use neap_api::control::sla::Query;
+use neap_api::control::sla::{Query, row_name};
 use neap_core::Span;
 use neap_history::sla::{Figures, Store, Update};
 
 const MINUTES: u64 = 35 * 24 * 60;
-
-fn at(minute: u64) -> Timestamp {
-    Timestamp::from_second(1_800_001_800 + 60 * minute.cast_signed()).unwrap()
-}
 
 /// Most delays are near the site's distance, and a few are up to 10 ms over it.
 fn figures(site: u64, mut noise: u64) -> Figures {
@@ -31,24 +28,22 @@ fn figures(site: u64, mut noise: u64) -> Figures {
 
 fn main() {
     let mut numbers = std::env::args().filter_map(|it| it.parse().ok());
-    let (sites, every) = (numbers.next().unwrap_or(60), numbers.next().unwrap_or(1));
-    let dir = tempfile::tempdir().unwrap();
-    let store = Store::new(Some(dir.path().into()));
+    let [sites, every, tenants] = [60, 1, 1].map(|usual| numbers.next().unwrap_or(usual));
+    let (scratch, first) =
+        (tempfile::tempdir().unwrap(), Timestamp::now().as_second() / 60 - MINUTES.cast_signed());
+    let dir = std::env::var_os("KEEP").map_or(scratch.path().into(), std::path::PathBuf::from);
+    let at = |minute: u64| Timestamp::from_second(60 * (first + minute.cast_signed())).unwrap();
+    let store = Store::new(Some(dir.clone()));
     for minute in 0..MINUTES {
         let row = |it: u64| {
-            (
-                at(minute),
-                format!("site{}", it / 2),
-                format!("class{}", it % 2),
-                figures(it / 2, minute << 16 | it),
-            )
+            let name = row_name(&format!("class{}", it % 2), Some(&format!("tenant{}", it / 2 / sites)));
+            (at(minute), format!("site{}", it / 2 % sites), name, figures(it / 2 % sites, minute << 16 | it))
         };
-        let figures = (0..if minute % every == 0 { 2 * sites } else { 0 }).map(row).collect();
+        let figures = (0..if minute % every == 0 { 2 * sites * tenants } else { 0 }).map(row).collect();
         store.note(Update { time: at(minute + 1), watched: Span::secs(60), figures, ..Update::default() });
         store.save(false);
     }
-    let bytes: u64 =
-        std::fs::read_dir(dir.path()).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).sum();
+    let bytes: u64 = std::fs::read_dir(dir).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).sum();
     for _ in 0..3 {
         let (began, query) =
             (Instant::now(), Query { since: Some(at(0)), until: Some(at(MINUTES)), ..Query::default() });

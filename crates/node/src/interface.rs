@@ -145,6 +145,8 @@ pub enum HistoryQuestion {
     Recall(Recall, Box<Present>),
     /// For [`neap_history::sla::Shares::part`].
     Sla(neap_history::sla::Wanted),
+    /// The copies of these members' records are to be brought up to date. If there is an asker, it is leaving.
+    Copy(Vec<neap_core::NodeId>),
 }
 
 /// Who gets an errand's answer.

@@ -24,7 +24,7 @@ use crate::peers::Peers;
 use crate::policy::Policies;
 use crate::pools::Pools;
 use crate::prefixes::Prefixes;
-use crate::records::{Records, Sla};
+use crate::records::{FleetRecords, Records, Sla};
 use crate::restart::{CatchingUp, Handover, Restarts, Shutdown, Startup, ToRemember};
 use crate::rules::Rules;
 use crate::sealing::Sealing;
@@ -254,7 +254,7 @@ impl Node {
         }
         self.policies.advance(&mut self.cx, now, &mut self.peers);
         self.pools.advance(&mut self.cx, now, &mut self.peers, &mut self.policies.visits);
-        if self.pools.must_stop(&self.cx, now) {
+        if self.pools.must_stop(&mut self.cx, now, |cx| self.sla.fleet.hand_over(cx, now)) {
             self.stop(now);
         }
         self.follow_members(now);
@@ -612,6 +612,13 @@ impl Node {
             }
             let troubles = self.records.take_host_troubles();
             self.sla.update(&mut self.cx, now, &self.prefixes, &self.host.guards, troubles);
+            let ports = |cx: &Context| {
+                self.peers
+                    .iter()
+                    .filter_map(|(link, _)| Some(cx.router.table().port(link)?.neighbour))
+                    .collect()
+            };
+            self.sla.fleet.tend(&mut self.cx, now, ports);
         }
         for (client, request) in std::mem::take(&mut self.requests) {
             self.take_request(now, client, request);
@@ -746,15 +753,15 @@ impl Node {
                     .push(Output::QueryHistory(HistoryQuery { asker: Some(asker), about }.into()));
             }
             Errand::Sla { question, bytes } => {
-                let asker = bytes.is_some().then_some(asker);
-                let (site, bytes) =
-                    (self.sla.far_ends.site(&self.cx, self.cx.config.id), bytes.unwrap_or_default());
-                let about = HistoryQuestion::Sla(neap_history::sla::Wanted { site, question, bytes });
-                self.cx.out.push(Output::QueryHistory(HistoryQuery { asker, about }.into()));
-                if asker.is_some() {
+                let site = self.sla.far_ends.site(&self.cx, self.cx.config.id);
+                let Some(answer) = FleetRecords::ask(&mut self.cx, asker, site, question, bytes) else {
                     return;
-                }
-                Answer::SlaPart(None)
+                };
+                answer
+            }
+            Errand::KeepRecords => {
+                let Some(refusal) = FleetRecords::keep(&mut self.cx, asker) else { return };
+                refusal
             }
             Errand::Measure { link, up_to_mbit: mbit } | Errand::Rehearse { link, mbit } => {
                 let test =

@@ -29,6 +29,8 @@ pub enum Errand {
     /// Answered with the [`Part`](super::fleet_sla::Part) of the node's figures that has these `bytes`. With none it is
     /// answered with `null` at once, and the node begins to sum them up.
     Sla { question: super::fleet_sla::Question, bytes: Option<Range<usize>> },
+    /// A pool's member that is leaving has a gateway copy its last records. Answered with `null` once that is done.
+    KeepRecords,
     /// Finds a link's capacity, or that it is at least so much. Answered with a [`Measured`].
     Measure { link: u16, up_to_mbit: f64 },
     /// Loads a link with so much in all for some seconds. Answered with a [`Rehearsed`].

@@ -44,6 +44,29 @@ pub struct Question {
     /// The asker draws it, so that all parts are of one answer.
     pub number: u32,
     pub query: super::sla::Query,
+    pub about: About,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum About {
+    /// The node's own share of the query.
+    Own,
+    /// The copies of members' records that it has for the query's span.
+    Copies,
+    /// The share that the copies with these marks add up to.
+    SumOf(Vec<u64>),
+    /// What a copy of its own records lacks. The query is not looked at.
+    Files(Option<Copied>),
+}
+
+/// How far a copy of some records has come.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Copied {
+    /// The number that those records are known by, whichever id and name their node has.
+    pub mark: u64,
+    /// The lengths of the last hours' files.
+    pub hours: Vec<(i64, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,4 +74,5 @@ pub struct Part {
     pub bytes: Packed,
     /// Of the whole answer.
     pub length: usize,
+    pub checksum: u32,
 }

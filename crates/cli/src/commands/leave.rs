@@ -11,8 +11,8 @@ use crate::io::DISK_TIMEOUT;
 
 /// Other nodes move what they can to another announcer in this time.
 const DRAIN: Duration = Duration::from_secs(1);
-/// The daemon takes up to 8 s to say goodbye, and then stops as on a signal.
-const STOPS_WITHIN: Duration = Duration::from_secs(20);
+/// The daemon takes up to 14 s to say goodbye, and then stops as on a signal.
+const STOPS_WITHIN: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// Returns once the daemon has stopped, with the words for an operator.

@@ -8,6 +8,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use neap_api::control::fleet_sla::FleetSla;
 use nix::sys::signal::Signal;
 
 use crate::world::{NEAP, World};
@@ -122,6 +123,30 @@ fn a_server_joins_leaves_and_joins_again_and_one_that_was_paused_too_long_starts
     assert!(world.reap(5) && world.read(5, "log").contains("has left its pool"));
     world.join(5, "first");
     assert!((1..=5).all(|host| !world.read(host, "log").contains(&token[20..60])));
+}
+
+#[test]
+fn the_figures_of_a_server_count_once_and_stay_when_it_has_left() {
+    let mut world = World::with_pool(1, "size = 1");
+    world.join(4, "first");
+    // The class of these pings is one that nothing else has.
+    let _ = world.attempt(4, "ping -q -Q 0xb8 -c 50 -i 0.01 -W 1 10.9.0.3");
+    let counted = |world: &World| {
+        let told: FleetSla = serde_json::from_str(&world.neap(FAR, "sla --fleet --json")).unwrap();
+        let rows = told.rows.iter().filter(|it| it.from_site == "fra" && it.row.class == "voice");
+        rows.map(|it| it.row.packets + it.row.unknown_packets).sum::<u64>()
+    };
+    world.until("they are reported", || counted(&world) == 50);
+    assert!(world.try_neap(4, "sla --fleet").unwrap_err().contains("run this on another node"));
+    world.until("the gateways have copies", || {
+        [1, 2].iter().all(|&it| world.path(it, "state").join(format!("history-{it}/sla/members")).exists())
+    });
+    assert_eq!(counted(&world), 50);
+    let _ = world.attempt(4, "ping -q -Q 0xb8 -c 20 -i 0.01 -W 1 10.9.0.3");
+    world.leave(4);
+    world.until("it is no longer asked", || world.try_neap(FAR, "sla --fleet").is_ok());
+    assert_eq!(counted(&world), 70);
+    assert!(!world.neap(FAR, "sla --fleet").contains("one end restarted"));
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! | `HOUR.minutes` | the records of one hour, which is counted from 1970 |
 //! | `HOUR.summary` | their sum, which only makes long queries quick |
 //! | `open` | the minutes that are still under way, in case of a crash |
+//! | `mark`, `members/` | the number that these records are known by, and [copies](super::copies) of others' |
 //!
 //! Nothing is synced, since a stopping daemon would wait for that. What a power cut takes shows as lacking.
 
@@ -13,14 +14,18 @@ use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use jiff::Timestamp;
 use nix::sys::statvfs::statvfs;
 
-use super::record;
+use super::record::{self, Record, records, sum_minutes};
+use super::totals::{MOST_ROWS, Only, Totals};
 
 /// Hours are counted and not dated, so a clock that jumps far ahead deletes nothing. They make 36 days.
-const KEPT_HOURS: usize = 36 * 24;
+pub(super) const KEPT_HOURS: usize = 36 * 24;
 /// An hour has room for a few more records than minutes.
 const MOST_IN_AN_HOUR: usize = 64 * record::MOST_BYTES;
+/// A larger summary is not kept.
+const MOST_SUMMARY_BYTES: usize = 8 * record::MOST_BYTES;
 /// So much of the disk is left for the state and for others, or a tenth of it if that is less.
 const LEFT_FREE: u64 = 256 << 20;
 
@@ -105,7 +110,8 @@ impl Files {
         if contents.is_empty() {
             return or_empty(fs::remove_file(file));
         }
-        let draft = self.0.join("draft");
+        // The mark is written by another thread than the rest.
+        let draft = self.0.join(if file.ends_with("mark") { "mark.draft" } else { "draft" });
         self.prepare()?;
         // Another user's draft could not be written to.
         or_empty(fs::remove_file(&draft))?;
@@ -118,8 +124,29 @@ impl Files {
         let hours = self.hours()?;
         let sides = [hours.range(..=present), hours.range(present + 1..)];
         for &hour in sides.into_iter().flat_map(|side| side.rev().skip(KEPT_HOURS)) {
-            self.replace(&self.summary(hour), &[])?;
-            self.replace(&self.minutes(hour), &[])?;
+            self.delete(hour)?;
+        }
+        hours.range(..=present).nth_back(KEPT_HOURS).map_or(Ok(()), |&last| self.prune_copies(last))
+    }
+
+    pub fn delete(&self, hour: i64) -> io::Result<()> {
+        self.replace(&self.summary(hour), &[])?;
+        self.replace(&self.minutes(hour), &[])
+    }
+
+    pub fn summarise(&self, hour: i64) -> io::Result<()> {
+        let (bytes, mut totals) = (read(&self.minutes(hour))?, Totals::default());
+        sum_minutes(
+            &mut totals,
+            records(&bytes),
+            hour * 60..hour * 60 + 60,
+            &Only::default(),
+            Timestamp::MAX,
+        );
+        let summary = Record { minute: hour * 60, id: bytes.len() as u64, watched_us: 0, totals };
+        let frame = summary.frame();
+        if summary.totals.rows < MOST_ROWS && frame.len() <= MOST_SUMMARY_BYTES {
+            self.replace(&self.summary(hour), &frame)?;
         }
         Ok(())
     }

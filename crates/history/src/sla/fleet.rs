@@ -28,22 +28,15 @@ impl FleetSum {
         let so_far = self.minutes.get_or_insert(start..end);
         *so_far = so_far.start.min(start)..so_far.end.max(end);
         report.awaited_since = report.awaited_since.into_iter().chain(share.awaited_since).min();
-        report.lacking.insert(node.into(), share.lacking());
+        let lacking = report.lacking.entry(node.into()).or_default();
+        share
+            .lacking()
+            .into_iter()
+            .for_each(|(reason, minutes)| *lacking.entry(reason).or_default() += minutes);
         if (start + 1..end).contains(&share.first_recorded) {
             report.first_records.insert(node.into(), start_of(share.first_recorded));
         }
-        let sum = self.by_site.entry(share.site).or_default();
-        for (name, site) in share.totals.sites {
-            let into = sum.sites.entry(name).or_default();
-            site.lacking.iter().for_each(|(&reason, it)| into.lacking.entry(reason).or_default().merge(it));
-            for (row, figures) in site.classes {
-                let into = into.classes.entry(row).or_default();
-                // The nodes may all have had their busiest minute at once.
-                let busiest_minute = into.busiest_minute + figures.busiest_minute;
-                into.merge(&figures);
-                into.busiest_minute = busiest_minute;
-            }
-        }
+        self.by_site.entry(share.site).or_default().add_beside(share.totals);
     }
 
     pub fn add_unheard(&mut self, node: &str, from_site: Option<&str>, why: String) {

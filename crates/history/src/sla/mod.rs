@@ -4,6 +4,7 @@
 //! A minute is complete only if its records say that the daemon watched all of it. So whatever is lost on the way to
 //! the disk, or on it, shows as lacking.
 
+mod copies;
 mod files;
 mod fleet;
 mod minutes;
@@ -26,21 +27,19 @@ use jiff::Timestamp;
 use neap_api::control::sla::{Series, split_row_name};
 use parking_lot::Mutex;
 
+pub use self::copies::Holding;
 use self::files::Files;
 pub use self::fleet::FleetSum;
 use self::minutes::{hour_of, minute_of};
 use self::recent::Recent;
 pub use self::recent::Update;
-use self::record::{Record, records, sum_minutes};
+use self::record::records;
 use self::series::AllSeries;
 pub use self::share::{Share, Shares, Wanted};
 pub use self::totals::Figures;
-use self::totals::{MOST_ROWS, Only, Totals};
 
 /// How often the minutes that are under way are written.
 const SAVE_EVERY_S: u64 = 4;
-/// A larger summary is not kept.
-const MOST_SUMMARY_BYTES: usize = 8 * record::MOST_BYTES;
 
 /// What the thread that writes remembers.
 #[derive(Default)]
@@ -154,21 +153,6 @@ impl Written {
             files.prune(present)?;
             self.pruned = Some(present);
         }
-        for hour in self.changed.extract_if(..present, |_| true) {
-            let (bytes, mut totals) = (files::read(&files.minutes(hour))?, Totals::default());
-            sum_minutes(
-                &mut totals,
-                records(&bytes),
-                hour * 60..hour * 60 + 60,
-                &Only::default(),
-                Timestamp::MAX,
-            );
-            let summary = Record { minute: hour * 60, id: bytes.len() as u64, watched_us: 0, totals };
-            let frame = summary.frame();
-            if summary.totals.rows < MOST_ROWS && frame.len() <= MOST_SUMMARY_BYTES {
-                files.replace(&files.summary(hour), &frame)?;
-            }
-        }
-        Ok(())
+        self.changed.extract_if(..present, |_| true).try_for_each(|hour| files.summarise(hour))
     }
 }

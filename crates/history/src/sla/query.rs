@@ -19,6 +19,24 @@ const DAY: i64 = 24 * 60;
 const LONGEST_SPAN: i64 = 400 * DAY;
 const MOST_LACKING: usize = 1000;
 
+/// The minutes that a query is about.
+fn span(query: &Query, now: Timestamp, first_recorded: i64) -> Result<Range<i64>, String> {
+    // The last update may be a second or two old.
+    let present = (now.as_microsecond() + 2 * WATCHED_WITHIN_US).div_euclid(MINUTE_US);
+    let last =
+        query.until.map_or(present, |until| (until.as_microsecond() - 1).div_euclid(MINUTE_US).min(present));
+    let first = match query.since {
+        Some(since) => minute_of(since),
+        None => first_recorded.clamp(last + 1 - DAY, last),
+    };
+    if first > present {
+        return Err("the span lies in the future".into());
+    } else if last - first > LONGEST_SPAN {
+        return Err("the span is over 400 days long, and figures are kept for 35".into());
+    }
+    Ok(first..last.max(first) + 1)
+}
+
 /// What a store has of one span.
 pub(super) struct Gathered {
     pub totals: Totals,
@@ -55,6 +73,11 @@ impl Store {
         }
     }
 
+    /// The minutes that a query of other nodes' records is about.
+    pub(super) fn span(&self, query: &Query) -> Result<Range<i64>, String> {
+        span(query, self.recent.lock().time, i64::MIN)
+    }
+
     /// Sums up the span of the query. Each of the `sites` has the time from which it no longer counts, if there is one.
     pub(super) fn gather(
         &self,
@@ -66,21 +89,8 @@ impl Store {
         let mut recent = self.recent.lock().clone();
         recent.give_up(false);
         let (mut reader, first_recorded) = (Reader::default(), self.first_minute(&recent));
-        // The last update may be a second or two old.
-        let present = (recent.time.as_microsecond() + 2 * WATCHED_WITHIN_US).div_euclid(MINUTE_US);
-        let last = query
-            .until
-            .map_or(present, |until| (until.as_microsecond() - 1).div_euclid(MINUTE_US).min(present));
-        let first = match query.since {
-            Some(since) => minute_of(since),
-            None => first_recorded.clamp(last + 1 - DAY, last),
-        };
-        if first > present {
-            return Err("the span lies in the future".into());
-        } else if last - first > LONGEST_SPAN {
-            return Err("the span is over 400 days long, and figures are kept for 35".into());
-        }
-        let minutes = first..last.max(first) + 1;
+        let minutes = span(query, recent.time, first_recorded)?;
+        let first = minutes.start;
         let sites = sites.map(|all| {
             let in_span = all.iter().filter(|(_, until)| until.is_none_or(|it| minute_of(it) >= first));
             BTreeSet::from_iter(in_span.map(|(site, _)| site.as_str()))

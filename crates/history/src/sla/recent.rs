@@ -57,6 +57,7 @@ pub(super) struct Recent {
     unsaved_bytes: usize,
     last_id: Option<u64>,
     pub failure: Option<String>,
+    pub has_had_figures: bool,
 }
 
 impl Recent {
@@ -72,6 +73,7 @@ impl Recent {
 
     pub fn note(&mut self, update: Update) {
         (self.time, self.awaited, self.unreported) = (update.time, update.awaited, update.unreported);
+        self.has_had_figures |= !update.figures.is_empty() || !self.unreported.is_empty();
         let until = update.time.as_microsecond();
         let since = until.saturating_sub_unsigned(update.watched.0);
         for minute in since.div_euclid(MINUTE_US)..=minute_of(update.time) {
@@ -121,6 +123,14 @@ impl Recent {
                 Arc::make_mut(record).totals.add(site, class, figures);
             }
         }
+    }
+
+    /// The frames that are in no hour's file, as they will be if the daemon ends now.
+    pub fn unfiled_frames(mut self) -> Vec<u8> {
+        self.give_up(true);
+        let open = self.closing.into_iter().chain(self.open.into_values());
+        let frames = open.flat_map(|it| Arc::unwrap_or_clone(it).bounded_frame());
+        self.unsaved.iter().flat_map(|it| it.1.iter().copied()).chain(frames).collect()
     }
 
     /// Gives the minutes that will get no more figures. Pass their frames to [`Self::closed`].

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use jiff::Timestamp;
 use neap_api::control::Answer;
-use neap_api::control::fleet_sla::{Part, Question};
+use neap_api::control::fleet_sla::{About, Part, Question};
 use neap_api::control::policy::Packed;
 use neap_api::control::sla::{Query, Reason};
 use neap_core::MAX_REPLY;
@@ -20,7 +20,12 @@ const MOST_KEPT: usize = 4;
 /// So much fits a reply in Base64, beside its other fields.
 const LARGEST_PART: usize = MAX_REPLY * 2 / 3;
 
+#[derive(Default)]
 pub struct Share {
+    /// That of the node's own records, once they have had any traffic.
+    pub mark: Option<u64>,
+    /// The node has [copies](super::copies) of members' records too.
+    pub has_copies: bool,
     /// Where the traffic entered.
     pub(super) site: String,
     pub(super) totals: Totals,
@@ -30,15 +35,29 @@ pub struct Share {
 }
 
 impl Share {
-    /// A frame has a checksum, so parts of two answers are never taken for one.
     pub fn unpack(bytes: &[u8]) -> Option<Self> {
-        let ((site, minutes, first_recorded, awaited_since), frame) =
+        let ((mark, has_copies, site, minutes, first_recorded, awaited_since), frame) =
             postcard::take_from_bytes(bytes).ok()?;
-        Some(Self { site, totals: records(frame).next()?.totals, minutes, first_recorded, awaited_since })
+        Some(Self {
+            mark,
+            has_copies,
+            site,
+            totals: records(frame).next()?.totals,
+            minutes,
+            first_recorded,
+            awaited_since,
+        })
     }
 
     pub(super) fn pack(self) -> Vec<u8> {
-        let head = postcard::to_stdvec(&(self.site, self.minutes, self.first_recorded, self.awaited_since));
+        let head = postcard::to_stdvec(&(
+            self.mark,
+            self.has_copies,
+            self.site,
+            self.minutes,
+            self.first_recorded,
+            self.awaited_since,
+        ));
         [head.expect("these are plain fields"), Record { totals: self.totals, ..Record::default() }.frame()]
             .concat()
     }
@@ -61,11 +80,22 @@ impl Store {
             totals.lack("", Reason::TooMany, minutes.start);
         }
         totals.excuse_downtime(|minute| minute <= first_recorded);
-        Ok(Share { site: site.into(), totals, minutes, first_recorded, awaited_since })
+        let mark = self.files.as_ref().and_then(|it| it.mark(totals.rows > 0));
+        let has_copies = self.files.as_ref().is_some_and(|it| it.marks().next().is_some());
+        Ok(Share { mark, has_copies, site: site.into(), totals, minutes, first_recorded, awaited_since })
+    }
+
+    fn packed_answer(&self, site: &str, Question { query, about, .. }: &Question) -> Result<Vec<u8>, String> {
+        match about {
+            About::Own => self.share(site, query).map(Share::pack),
+            About::Copies => Ok(self.holdings(self.span(query)?)),
+            About::SumOf(marks) => self.share_of_copies(site, query, marks).map(Share::pack),
+            About::Files(copied) => self.addition(copied.as_ref()).map_err(|error| error.to_string()),
+        }
     }
 }
 
-/// A part of this node's share.
+/// A part of this node's answer to a question.
 pub struct Wanted {
     /// This node's.
     pub site: String,
@@ -73,7 +103,7 @@ pub struct Wanted {
     pub bytes: Range<usize>,
 }
 
-/// The shares that a node has lately been asked for.
+/// The answers that are being fetched from this node.
 #[derive(Default)]
 pub struct Shares(VecDeque<(Question, Result<Vec<u8>, String>)>);
 
@@ -86,16 +116,20 @@ impl Shares {
     pub fn part(&mut self, store: &Store, Wanted { site, question, bytes }: &Wanted) -> Answer {
         let place = self.0.iter().position(|it| it.0 == *question).unwrap_or_else(|| {
             self.0.truncate(MOST_KEPT - 1);
-            self.0.push_front((question.clone(), store.share(site, &question.query).map(Share::pack)));
+            self.0.push_front((question.clone(), store.packed_answer(site, question)));
             0
         });
-        match &self.0[place].1 {
-            Ok(whole) => {
-                let rest = whole.get(bytes.start..).unwrap_or_default();
-                let bytes = Packed(rest[..rest.len().min(bytes.len()).min(LARGEST_PART)].into());
-                Answer::SlaPart(Some(Part { bytes, length: whole.len() }))
-            }
-            Err(why) => Answer::refused(why),
+        let whole = match &self.0[place].1 {
+            Ok(whole) => whole,
+            Err(why) => return Answer::refused(why),
+        };
+        let rest = whole.get(bytes.start..).unwrap_or_default();
+        let bytes = Packed(rest[..rest.len().min(bytes.len()).min(LARGEST_PART)].into());
+        let part = Part { bytes, length: whole.len(), checksum: crc32fast::hash(whole) };
+        // An answer of one part makes way at once, so that gateways' frequent questions displace no other.
+        if part.bytes.0.len() == part.length {
+            self.0.remove(place);
         }
+        Answer::SlaPart(Some(part))
     }
 }

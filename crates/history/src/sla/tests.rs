@@ -5,6 +5,7 @@ use std::path::Path;
 use neap_api::control::sla::{OTHER, Query, Reason, Sla};
 use neap_core::Span;
 
+use super::totals::*;
 use super::*;
 
 /// The tests' minutes count from the start of this hour.
@@ -268,5 +269,68 @@ fn the_last_releases_minutes_are_lacking_for_a_tenant_and_for_nobody_else() {
         assert_eq!(fleet.rows.is_empty(), query.tenant.is_some());
         assert_eq!(fleet.lacking.values().any(|it| it.contains_key(&Reason::TenantsMixed)), is_mixed);
         assert_eq!(is_mixed, query.tenant.is_some());
+    }
+}
+
+fn copy(gateway: &Store, member: &Store, is_leaving: bool) {
+    gateway.copy_from(is_leaving, |copied| Ok(member.addition(copied.as_ref()).unwrap())).unwrap();
+}
+
+/// The packets in the gateway's copies, and whether any are in doubt.
+fn in_copies(gateway: &Store, minutes: Range<i64>) -> (u64, bool) {
+    let query = Query { since: Some(at(minutes.start)), until: Some(at(minutes.end)), ..Query::default() };
+    let held = Holding::unpack(&gateway.holdings(gateway.span(&query).unwrap())).unwrap();
+    let mut sum = FleetSum::default();
+    sum.add(
+        "former",
+        gateway.share_of_copies("fra", &query, &Vec::from_iter(held.iter().map(|it| it.mark))).unwrap(),
+    );
+    let rows = sum.finish(false).rows;
+    (rows.iter().map(|it| it.row.packets).sum(), rows.iter().any(|it| it.row.most_loss.is_none()))
+}
+
+#[test]
+fn a_gateways_copy_catches_up_with_a_member_and_outlasts_it_for_as_long_as_the_gateways_own() {
+    let dirs = [(); 3].map(|_| tempfile::tempdir().unwrap());
+    let [gateway, member, idle] = dirs.each_ref().map(|it| open(it.path()));
+    for minutes in [10..11, 11..50, 50..200, 200..201] {
+        run(&member, minutes.clone());
+        run(&gateway, minutes.clone());
+        idle.note(update(minutes.start, []));
+        idle.save(false);
+        [&member, &member, &idle].into_iter().for_each(|it| copy(&gateway, it, false));
+        assert_eq!(in_copies(&gateway, 0..minutes.end), (100 * (minutes.end - 10) as u64, false));
+    }
+    let marks = || gateway.files.as_ref().unwrap().marks().count();
+    run(&gateway, 201..300);
+    assert_eq!(
+        (marks(), in_copies(&gateway, 0..300), in_copies(&gateway, 70..125)),
+        (1, (19_100, false), (5500, false))
+    );
+    assert_eq!(in_copies(&gateway, 250..300), (0, false));
+    (5..files::KEPT_HOURS as i64 + 3).for_each(|hour| run(&gateway, 60 * hour..60 * hour + 1));
+    assert_eq!(in_copies(&gateway, 0..300).0, 8100);
+    (3..7)
+        .map(|it| 60 * (files::KEPT_HOURS as i64 + it))
+        .for_each(|minute| run(&gateway, minute..minute + 1));
+    assert_eq!(marks(), 0);
+}
+
+#[test]
+fn a_member_that_falls_silent_while_it_sends_leaves_a_doubt_and_one_that_leaves_does_not() {
+    for is_leaving in [false, true] {
+        let dirs = [(); 2].map(|_| tempfile::tempdir().unwrap());
+        let [gateway, member] = dirs.each_ref().map(|it| open(it.path()));
+        run(&member, 0..3);
+        let (time, awaited) = (at(3) + jiff::SignedDuration::from_secs(20), [("lon".into(), at(3))].into());
+        member.note(Update {
+            time,
+            watched: Span::secs(20),
+            awaited,
+            ..update(3, [("lon".into(), "games".into(), figures(7, 10))])
+        });
+        copy(&gateway, &member, is_leaving);
+        run(&gateway, 0..10);
+        assert_eq!(in_copies(&gateway, 0..10), (307, !is_leaving));
     }
 }

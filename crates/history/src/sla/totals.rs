@@ -163,6 +163,20 @@ impl Totals {
         }
     }
 
+    /// Adds the figures of another node, which may have had its busiest minute at the same time.
+    pub fn add_beside(&mut self, other: Self) {
+        for (name, site) in other.sites {
+            let into = self.sites.entry(name).or_default();
+            site.lacking.iter().for_each(|(&reason, it)| into.lacking.entry(reason).or_default().merge(it));
+            for (row, figures) in site.classes {
+                let into = into.classes.entry(row).or_default();
+                let busiest_minute = into.busiest_minute + figures.busiest_minute;
+                into.merge(&figures);
+                into.busiest_minute = busiest_minute;
+            }
+        }
+    }
+
     /// These minutes are not lacking for the daemon's not having run.
     pub fn excuse_downtime(&mut self, is_excused: impl Fn(i64) -> bool) {
         let Some(all) = self.sites.get_mut("") else { return };

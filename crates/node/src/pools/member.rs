@@ -117,8 +117,13 @@ impl Member {
         self.end == Some(SeatEnd::Left)
     }
 
-    /// It says so once.
-    pub fn must_stop(&mut self, cx: &Context, now: Time) -> bool {
+    /// It says so once. One that leaves first calls `hand_over`, until that says that its gateways have its records.
+    pub fn must_stop(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        hand_over: impl FnOnce(&mut Context) -> bool,
+    ) -> bool {
         if now < self.stop_at {
             return false;
         }
@@ -126,6 +131,7 @@ impl Member {
         let waits = now < self.stop_by
             && !cx.routed.is_empty()
             && cx.plane.traffic.blocks.arrived.has_unreported(since);
+        let waits = self.is_leaving() && !hand_over(cx) || waits;
         self.stop_at = if waits { now + LOOK_EVERY } else { Time::NEVER };
         !waits
     }

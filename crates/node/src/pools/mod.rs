@@ -162,8 +162,13 @@ impl Pools {
     }
 
     /// Whether this node's seat has ended, so that it must stop.
-    pub fn must_stop(&mut self, cx: &Context, now: Time) -> bool {
-        self.member.as_mut().is_some_and(|it| it.must_stop(cx, now))
+    pub fn must_stop(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        hand_over: impl FnOnce(&mut Context) -> bool,
+    ) -> bool {
+        self.member.as_mut().is_some_and(|it| it.must_stop(cx, now, hand_over))
     }
 }
 

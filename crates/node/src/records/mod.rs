@@ -3,6 +3,7 @@
 mod addresses;
 mod event_log;
 mod far_ends;
+mod fleet;
 mod gauges;
 mod late_turns;
 mod losses;
@@ -27,6 +28,7 @@ use neap_history::{Draft, Present};
 use neap_packet::{Change, Directory};
 
 use self::event_log::{Circumstances, EventLog};
+pub use self::fleet::FleetRecords;
 use self::gauges::Gauges;
 use self::observed::Observed;
 pub use self::observed::flow_ends;

@@ -11,6 +11,7 @@ use neap_history::sla::{Figures, Update};
 use neap_packet::blocks::{Outcome, Unknown};
 
 use super::far_ends::FarEnds;
+use super::fleet::FleetRecords;
 use super::late_turns::LateTurns;
 use super::losses::RecentLosses;
 use super::observed::{date, duration};
@@ -50,6 +51,7 @@ pub struct Sla {
     pub far_ends: FarEnds,
     pub losses: RecentLosses,
     pub wayless: Wayless,
+    pub fleet: FleetRecords,
     /// For `neap why`, by destination, stream and the class's name.
     pub latest: BTreeMap<(NodeId, StreamId, String), Latest>,
     late_turns: LateTurns,
@@ -122,6 +124,7 @@ impl Sla {
             far_ends: FarEnds::new(cx, now, saved, follows_a_run),
             losses: RecentLosses::default(),
             wayless: Wayless::default(),
+            fleet: FleetRecords::default(),
             latest: BTreeMap::new(),
             late_turns: LateTurns::new(now),
             names: RowNames::default(),
@@ -223,6 +226,7 @@ impl Sla {
         }
         self.far_ends.tidy(cx, now, prefixes);
         self.latest.retain(|_, it| now - it.period.end < LATEST_KEPT_FOR);
+        self.fleet.note_update(&update);
         cx.out.push(Output::Sla(update));
     }
 

@@ -455,8 +455,10 @@ impl Machine {
                     self.sla.save(false);
                 }
                 Output::QueryHistory(query) => {
-                    let neap_node::HistoryQuestion::Sla(wanted) = query.about else { continue };
-                    let answer = self.shares.part(&self.sla, &wanted);
+                    let answer = match query.about {
+                        neap_node::HistoryQuestion::Sla(wanted) => self.shares.part(&self.sla, &wanted),
+                        _ => Answer::refused("this host keeps no history and no copies"),
+                    };
                     match query.asker {
                         Some(neap_node::Asker::Client(client)) => _ = self.answers.insert(client, answer),
                         Some(neap_node::Asker::Node(id)) => self.give(now, Input::HistoryAnswer(id, answer)),

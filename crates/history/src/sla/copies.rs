@@ -1,0 +1,213 @@
+//! A gateway's copies of its members' records, which answer for a member once it has left.
+//!
+//! Each copy is a directory like the node's own, named for the *mark* that the member drew for its records. Every gateway of
+//! a pool has its own copies. Whoever adds the fleet's figures up takes each mark once, from the member itself if it can.
+
+use std::fs;
+use std::io;
+use std::ops::Range;
+
+use neap_api::control::fleet_sla::Copied;
+use neap_api::control::sla::{Query, Reason};
+use serde::{Deserialize, Serialize};
+
+use super::Store;
+use super::files::{self, Files};
+use super::minutes::{hour_of, start_of};
+use super::recent::Update;
+use super::record::records;
+use super::share::Share;
+
+/// What a member sends for a copy of its records.
+#[derive(Serialize, Deserialize)]
+enum Addition {
+    /// It has never had traffic, or has no disk.
+    Nothing,
+    /// The copy was not named, or is of other records.
+    Mark(u64),
+    /// What follows in the first hour's file that is longer than its copy.
+    Hour(i64, Vec<u8>),
+    /// The copy has all that is in those files, and these are the frames that are not.
+    Open(Vec<u8>),
+}
+
+/// A copy, and what tells the fullest of several. The greatest is best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Holding {
+    pub mark: u64,
+    closed_bytes: u64,
+    has_left: bool,
+    open_bytes: u64,
+}
+
+impl Holding {
+    pub fn unpack(bytes: &[u8]) -> Option<Vec<Self>> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+impl Files {
+    fn copy(&self, mark: u64) -> Self {
+        Self(self.0.join(format!("members/{mark:016x}")))
+    }
+
+    pub(super) fn marks(&self) -> impl Iterator<Item = u64> {
+        let names = fs::read_dir(self.0.join("members")).into_iter().flatten().flatten();
+        names.filter_map(|it| u64::from_str_radix(it.file_name().to_str()?, 16).ok())
+    }
+
+    /// The minute of the member's last record, if it said then that it was leaving.
+    fn left(&self) -> std::path::PathBuf {
+        self.0.join("left")
+    }
+
+    /// It is drawn when records that have any figures are first asked for.
+    pub(super) fn mark(&self, has_figures: bool) -> Option<u64> {
+        let file = self.0.join("mark");
+        let read = || Some(u64::from_le_bytes(fs::read(&file).ok()?.try_into().ok()?));
+        if has_figures && read().is_none() {
+            self.replace(&file, &getrandom::u64().ok()?.to_le_bytes()).ok()?;
+        }
+        read()
+    }
+
+    fn last_minute(&self) -> Option<i64> {
+        let closed = self.hours().ok()?.last().map(|&hour| self.minutes(hour));
+        let last = |file| records(&files::read(file).ok()?).map(|it| it.minute).max();
+        closed.iter().chain([&self.open()]).filter_map(|it| last(it.as_path())).max()
+    }
+
+    /// Deletes the copies' hours up to this one, and the copies that have no others.
+    pub(super) fn prune_copies(&self, last: i64) -> io::Result<()> {
+        for copy in self.marks().map(|it| self.copy(it)) {
+            let hours = copy.hours()?;
+            match hours.last().is_some_and(|&it| it > last) {
+                true => hours.range(..=last).try_for_each(|&hour| copy.delete(hour))?,
+                false => fs::remove_dir_all(&copy.0)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The member's part.
+impl Store {
+    pub(super) fn addition(&self, copied: Option<&Copied>) -> io::Result<Vec<u8>> {
+        let has_figures = self.recent.lock().has_had_figures;
+        let addition = match (self.files.as_ref().and_then(|it| Some((it, it.mark(has_figures)?))), copied) {
+            (None, _) => Addition::Nothing,
+            (Some((files, mark)), Some(copied)) if copied.mark == mark => {
+                self.beyond(files, &copied.hours)?
+            }
+            (Some((_, mark)), _) => Addition::Mark(mark),
+        };
+        Ok(postcard::to_stdvec(&addition).expect("these are plain fields"))
+    }
+
+    fn beyond(&self, files: &Files, copied: &[(i64, u64)]) -> io::Result<Addition> {
+        // Memory is read first, since a record leaves it only once it is in a file.
+        let recent = self.recent.lock().clone();
+        for &hour in files.hours()?.range(copied.first().map_or(i64::MIN, |it| it.0)..) {
+            let had = copied.iter().find(|it| it.0 == hour).map_or(0, |it| it.1);
+            if files::length(&files.minutes(hour))? > had {
+                let bytes = files::read(&files.minutes(hour))?;
+                return Ok(Addition::Hour(hour, bytes.get(had as usize..).unwrap_or_default().into()));
+            }
+        }
+        Ok(Addition::Open(recent.unfiled_frames()))
+    }
+}
+
+/// The gateway's part.
+impl Store {
+    /// Brings the copy of one member's records up to date. `ask` gets the member's answer to
+    /// [`About::Files`](neap_api::control::fleet_sla::About::Files).
+    pub fn copy_from(
+        &self,
+        is_leaving: bool,
+        mut ask: impl FnMut(Option<Copied>) -> Result<Vec<u8>, String>,
+    ) -> Result<(), String> {
+        let files = self.files.as_ref().ok_or("the gateway has no state_dir")?;
+        let mut ask = |copied| postcard::from_bytes(&ask(copied)?).map_err(|it| it.to_string());
+        let Addition::Mark(mark) = ask(None)? else { return Ok(()) };
+        let (copy, words) = (files.copy(mark), |error: io::Error| error.to_string());
+        // A sound member has no more hours, and any other is not asked for ever.
+        for _ in 0..=files::KEPT_HOURS {
+            // A minute may still be filed after the next hour's first.
+            let hours = Vec::from_iter(copy.hours().map_err(words)?);
+            let hours = &hours[hours.len().saturating_sub(2)..];
+            let length = |&hour: &i64| Ok((hour, files::length(&copy.minutes(hour))?));
+            let lengths = hours.iter().map(length).collect::<io::Result<_>>().map_err(words)?;
+            match ask(Some(Copied { mark, hours: lengths }))? {
+                Addition::Hour(hour, bytes) => {
+                    copy.append(hour, &bytes).map_err(words)?;
+                    let over =
+                        hours.last().map(|&last| last.min(hour)).filter(|_| hours.last() != Some(&hour));
+                    over.into_iter().try_for_each(|it| copy.summarise(it)).map_err(words)?;
+                }
+                Addition::Open(frames) => return copy.finish_copy(&frames, is_leaving).map_err(words),
+                Addition::Nothing | Addition::Mark(_) => break,
+            }
+        }
+        Err("its records changed meanwhile".into())
+    }
+
+    /// The copies that have any of these minutes, in their packed form.
+    pub(super) fn holdings(&self, minutes: Range<i64>) -> Vec<u8> {
+        let holding = |files: &Files, mark| {
+            let copy = files.copy(mark);
+            let hours = copy.hours().ok()?;
+            // The open minutes may lie in the hour after the last file's.
+            let hours =
+                Vec::from_iter(hours.range(hour_of(minutes.start) - 1..=hour_of(minutes.end)).copied());
+            (!hours.is_empty()).then(|| Holding {
+                mark,
+                closed_bytes: hours.iter().map(|&hour| files::length(&copy.minutes(hour)).unwrap_or(0)).sum(),
+                has_left: copy.left().exists(),
+                open_bytes: files::length(&copy.open()).unwrap_or(0),
+            })
+        };
+        let all =
+            self.files.iter().flat_map(|files| files.marks().filter_map(move |mark| holding(files, mark)));
+        postcard::to_stdvec(&Vec::from_iter(all)).expect("these are plain fields")
+    }
+
+    /// Adds up what the copies with these marks have of the query's span.
+    pub(super) fn share_of_copies(&self, site: &str, query: &Query, marks: &[u64]) -> Result<Share, String> {
+        let (minutes, time) = (self.span(query)?, self.recent.lock().time);
+        let mut sum = Share {
+            site: site.into(),
+            minutes: minutes.clone(),
+            first_recorded: i64::MIN,
+            ..Share::default()
+        };
+        for copy in self.files.iter().flat_map(|files| marks.iter().map(|&mark| files.copy(mark))) {
+            let Some(last) = copy.last_minute().filter(|&it| it >= minutes.start) else { continue };
+            let has_left = fs::read(copy.left()).is_ok_and(|it| it == last.to_le_bytes());
+            let store = Self::new(Some(copy.0));
+            store.note(Update { time: time.max(start_of(last + 1)), ..Update::default() });
+            let [since, until] = [minutes.start, minutes.end.min(last + 1)].map(start_of).map(Some);
+            let mut totals = store.share(site, &Query { since, until, ..query.clone() })?.totals;
+            // A member that fell silent while it was sending may have sent more than its last record has.
+            let lacking = totals.sites.values().filter_map(|it| it.lacking.get(&Reason::Restart));
+            let was_cut_short = !has_left && lacking.flat_map(|it| it.iter()).any(|it| it == last);
+            totals.excuse_downtime(|minute| minute == last && !was_cut_short);
+            sum.totals.add_beside(totals);
+        }
+        Ok(sum)
+    }
+}
+
+impl Files {
+    fn finish_copy(&self, open: &[u8], is_leaving: bool) -> io::Result<()> {
+        self.replace(&self.open(), open)?;
+        // A copy is found, and at last deleted, by its hours.
+        if let Some(first) = records(open).map(|it| it.minute).min() {
+            self.append(hour_of(first), &[])?;
+        }
+        match self.last_minute().filter(|_| is_leaving) {
+            Some(last) => self.replace(&self.left(), &last.to_le_bytes()),
+            None => Ok(()),
+        }
+    }
+}
