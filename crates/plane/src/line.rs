@@ -19,6 +19,8 @@ pub const MOST_BYTES: usize = 8 << 20;
 const LEAST_PACE: f64 = 1.0 / 0.95;
 /// After a long wait it speeds up, where there is room, so as to catch up in this time.
 const CATCH_UP: Span = Span::millis(3500);
+/// The same for high priority, which is of little use late.
+const HIGH_CATCH_UP: Span = Span::millis(500);
 /// By then a line's load shows in the reports on its tunnels, which are means over half a second. So does that of the
 /// others that waited for the same node.
 const SHOWS_AFTER: Span = Span::millis(1500);
@@ -75,6 +77,8 @@ pub struct Room {
     pub asked: Time,
     /// The factor by which the load on the fullest of them may grow. It is under 1 if that has too much.
     pub growth: f64,
+    /// This is the room for high priority.
+    pub is_high: bool,
 }
 
 #[derive(Default)]
@@ -157,10 +161,11 @@ impl Line {
         // A daemon that has just started may not have known whose the first packets were.
         let (dest, lag) = (self.leaving.back()?.dest?, now - self.leaving.front()?.since);
         if let Some(room) = room(dest).filter(|room| room.asked >= self.paced + SHOWS_AFTER) {
-            self.wanted = self.wanted.max(pace_to_make_up(lag));
+            self.wanted =
+                self.wanted.max(pace_to_make_up(lag, if room.is_high { HIGH_CATCH_UP } else { CATCH_UP }));
             (self.pace, self.paced) = ((self.pace * room.growth).clamp(LEAST_PACE, self.wanted), now);
         }
-        let is_late = self.wanted.max(pace_to_make_up(lag)) > LEAST_PACE;
+        let is_late = self.wanted.max(pace_to_make_up(lag, CATCH_UP)) > LEAST_PACE;
         (is_late && now >= self.paced + SHOWS_AFTER).then_some(dest)
     }
 
@@ -221,8 +226,8 @@ impl Line {
     }
 }
 
-fn pace_to_make_up(lag: Span) -> f64 {
-    1.0 + lag.as_secs() / CATCH_UP.as_secs()
+fn pace_to_make_up(lag: Span, within: Span) -> f64 {
+    1.0 + lag.as_secs() / within.as_secs()
 }
 
 #[cfg(test)]
@@ -253,7 +258,7 @@ mod tests {
                 );
             }
             if line.adjust(now, |_| room).is_some() {
-                room = growth(line.pace).map(|growth| Room { asked: now, growth });
+                room = growth(line.pace).map(|growth| Room { asked: now, growth, is_high: false });
             }
             let mut place = |packet: &mut Packet| {
                 left.push((packet.since.0 / 1000, ms));
@@ -306,7 +311,7 @@ mod tests {
         }
         let at = |ms| Time(0) + Span::millis(ms);
         let is_fast = |line: &mut Line, ms| {
-            line.adjust(at(ms), |_| Some(Room { asked: at(ms), growth: 1.4 }));
+            line.adjust(at(ms), |_| Some(Room { asked: at(ms), growth: 1.4, is_high: false }));
             line.pace > LEAST_PACE
         };
         assert!(line.retry(at(2000), &mut sizes, |_| true) && is_fast(&mut line, 3500));

@@ -40,8 +40,8 @@ impl CatchingUp {
         let mut answers = BTreeMap::new();
         for (dest, asked) in std::mem::take(&mut self.asked) {
             if let Some(growth) = least_growth(cx, now, dest) {
-                answers
-                    .insert(dest, ByPriority::from_fn(|priority| Room { asked, growth: growth[priority] }));
+                let room = |it| Room { asked, growth: growth[it], is_high: it == Priority::High };
+                answers.insert(dest, ByPriority::from_fn(room));
                 self.answered.insert(dest, now);
             } else if now - asked < PATIENCE {
                 self.asked.insert(dest, asked);

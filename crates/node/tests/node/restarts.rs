@@ -587,6 +587,30 @@ fn a_high_flow_soon_catches_up_after_a_long_wait_though_a_load_between_the_same_
     assert!(longest < Span::millis(50), "{longest:?}");
 }
 
+/// Two senders fill the short way to node 5 and some of the long one, and one of them has games too.
+#[test]
+fn games_are_soon_on_time_after_a_whole_fleet_has_restarted_at_peak() {
+    let mut network = Network::new(5, &[]);
+    network.plug_delayed(&[(1, 3, 1), (2, 3, 1), (3, 5, 5), (3, 4, 10), (4, 5, 15)]);
+    narrow(&mut network, 3, 5, 4.0, 200);
+    narrow(&mut network, 3, 4, 4.0, 200);
+    network.start_all();
+    let games = [(); 4].map(|()| network.stream(1, 5, 100));
+    games.iter().for_each(|&game| (network[game].tos, network[game].every) = (46 << 2, Span::millis(20)));
+    for sender in [1, 2] {
+        network.load(sender, 5, "10.9.0.5", 6, 0.5).iter().for_each(|&load| network[load].tos = 8 << 2);
+    }
+    network.run_for(Span::secs(20));
+    (1..=5).for_each(|node| network.begin_stop(node));
+    (1..=5).for_each(|node| network.stop(node));
+    (1..=5).for_each(|node| network.start(node));
+    network.run_for(Span::secs(4));
+    let first = network[games[0]].sent.len();
+    network.run_for(Span::secs(5));
+    let longest = network[games[0]].arrived_since(first).map(|it| it.delay).max().unwrap();
+    assert!(longest < Span::millis(100), "{longest:?}");
+}
+
 #[test]
 fn a_thin_flow_of_another_priority_does_not_make_catching_up_overfill_a_tunnel() {
     for tos in [8 << 2, 46 << 2] {
