@@ -6,8 +6,8 @@
 use super::growth::PastLoads;
 use super::ledger::{Key, Ledger};
 use super::room::{BRIM, FILL, FULL, OVERFLOWING};
-use crate::wire::{Elasticity, Hop};
-use crate::{NodeId, Rate, Span, Time, Unyielding, Usage};
+use crate::wire::{Elasticity, Hop, Offer};
+use crate::{Law, NodeId, Priority, Rate, Span, Time, Unyielding, Usage};
 
 /// The time over which the firm load is averaged, so that a chance burst does not make a queue full.
 const SMOOTHING: Span = Span::millis(600);
@@ -26,6 +26,9 @@ const MOST_NOISE: f64 = 0.04;
 const HEADROOM: f64 = 0.06;
 /// An overflow counts as a new one if the queue has not overflowed for this long.
 const DISTINCT: Span = Span::secs(4);
+/// Only an overflow that has lasted this long breaks holds. A shorter one may be a burst, or be cleared by the routes that
+/// are free, or by where the next flows are placed.
+const LASTING: Span = Span::millis(700);
 /// The time constant with which the count of overflows decays.
 const FADING: Span = Span::secs(120);
 /// The most that noise and headroom may take together, as a share of the capacity. [`FILL`] less this is just
@@ -47,8 +50,9 @@ pub(super) struct Account {
     upheld: Time,
     /// The number of recent overflows, which decays over [`FADING`].
     overflows: f64,
-    /// When the queue was last seen to overflow.
+    /// When the queue was last seen to overflow, and when not to.
     overflowed: Time,
+    fitted: Time,
     /// The bulk load at its last peak. See [`LULL`].
     bulk: Rate,
     bulk_flows: f64,
@@ -74,7 +78,8 @@ pub(super) struct Account {
 
 impl Account {
     pub fn new(now: Time, usage: Usage) -> Self {
-        let mut account = Self { firm: usage.offered - usage.bulk, observed: now, ..Self::default() };
+        let mut account =
+            Self { firm: usage.offered - usage.bulk, observed: now, fitted: now, ..Self::default() };
         account.observe(now, usage);
         account
     }
@@ -99,6 +104,11 @@ impl Account {
         if usage.measured && self.firm > OVERFLOWING * usage.capacity {
             self.overflows += f64::from(now - self.overflowed > DISTINCT);
             self.overflowed = now;
+        } else {
+            self.fitted = now;
+        }
+        if Self::is_needed_for(&usage) {
+            self.past.kept_until = now + Law::NEAP.hold;
         }
         if usage.bulk >= FILL * self.bulk || now - self.bulk_peaked > LULL {
             (self.bulk, self.bulk_flows, self.bulk_peaked) = (usage.bulk, usage.bulk_flows.round(), now);
@@ -124,8 +134,9 @@ impl Account {
         self.usage.policed
     }
 
-    pub fn line_rate(&self) -> Rate {
-        self.usage.line_rate
+    /// Whether the route that made the offer may take flows of this priority off an overflow, in spite of its hold.
+    pub fn excuses(&self, now: Time, offer: &Offer, priority: Priority) -> bool {
+        now - self.fitted >= LASTING && self.past.excuses(now, offer, priority, self.usage.line_rate)
     }
 
     /// Whether a queue is busy enough to need an account even if it has made no grants.
@@ -136,6 +147,7 @@ impl Account {
     pub fn is_needed(&self) -> bool {
         Self::is_needed_for(&Usage { offered: self.usage.offered.max(self.firm) + self.repair, ..self.usage })
             || self.bulk > 0.0
+            || self.observed < self.past.kept_until
             || !self.grants.is_empty()
             || !self.bulk_grants.is_empty()
             || !self.repair_grants.is_empty()
@@ -212,12 +224,15 @@ impl Account {
         match elasticity {
             Elasticity::Bulk => self.bulk_grants.enter(now, key, self.bulk_flows, 1.0),
             Elasticity::Repair => self.repair_grants.enter(now, key, self.repair, rate),
-            _ => self.grants.enter(now, key, self.firm, rate),
+            _ => {
+                self.grants.enter(now, key, self.firm, rate);
+                self.past.granted += rate;
+            }
         }
     }
 
     pub fn amend_grant(&mut self, key: Key, rate: Rate) {
-        self.grants.amend(key, rate);
+        self.past.granted -= self.grants.amend(key, rate);
         self.bulk_grants.amend(key, rate);
         self.repair_grants.amend(key, rate);
     }

@@ -82,13 +82,16 @@ impl Ledger {
         });
     }
 
-    /// Shrinks the latest agreement under this key to at most `size`. A size of zero removes it.
-    pub fn amend(&mut self, key: Key, size: f64) {
-        let Some(at) = self.0.iter().rposition(|entry| entry.key == key) else { return };
+    /// Shrinks the latest agreement under this key to at most `size`. A size of zero removes it. Returns by how much it
+    /// has shrunk.
+    pub fn amend(&mut self, key: Key, size: f64) -> f64 {
+        let Some(at) = self.0.iter().rposition(|entry| entry.key == key) else { return 0.0 };
+        let cut = (self.0[at].change.abs() - size).max(0.0);
         self.0[at].change = self.0[at].change.clamp(-size, size);
         if size == 0.0 {
             self.0.remove(at);
         }
+        cut
     }
 
     /// Notes that the latest agreement under this key has been carried out.

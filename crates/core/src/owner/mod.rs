@@ -134,7 +134,9 @@ impl Owner {
                 let account = self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage));
                 account.observe(now, usage);
                 (account.unyielding, account.repair) = (unyielding, repair);
-                if usage.offered > usage.capacity / 2.0 && account.past.is_due(now) {
+                if (usage.offered > usage.capacity / 2.0 || now < account.past.kept_until)
+                    && account.past.is_due(now)
+                {
                     let senders =
                         priorities::senders(node, queue).into_iter().flat_map(|(_, senders)| senders);
                     account.past.note(now, senders.collect());

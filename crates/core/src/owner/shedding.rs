@@ -227,8 +227,7 @@ impl Shedding {
         let is_patient = self.full_since.is_some_and(|since| now - since < PATIENCE);
         let precedence = round.precedence((queue, account), hop, is_patient, last);
         let (vector, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut round.offers).into_iter().unzip();
-        let has_grown =
-            |offer: &Offer, priority| account.past.excuses(now, offer, priority, account.line_rate());
+        let has_grown = |offer: &Offer, priority| account.excuses(now, offer, priority);
         let mut outcome = auction::shed(hop, (account.excess(), share), has_grown, &offers, precedence);
         if last {
             // What a tunnel is worth to bulk includes the part that its unyielding bulk has.

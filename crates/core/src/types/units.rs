@@ -29,6 +29,16 @@ impl LinkId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FlowId(pub u32);
 
+impl FlowId {
+    /// So many of the lowest ids are those of *buckets*, each of which stands for many flows that found the flow table
+    /// crowded.
+    pub const BUCKET_IDS: u32 = 1 << 16;
+
+    pub fn is_bucket(self) -> bool {
+        self.0 < Self::BUCKET_IDS
+    }
+}
+
 /// One of an ingress's paths to a destination. A number is not used again until the numbers wrap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PathId(pub u16);

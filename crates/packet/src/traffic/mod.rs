@@ -62,11 +62,9 @@ type SenderKey = (LinkId, NodeId, NodeId, (Priority, bool));
 /// The flows to one destination that have no entry are hashed into this many buckets. The core takes each for a
 /// flow, so it moves them a sixty-fourth at a time. Each rule has buckets of its own, as far as there are ids.
 const BUCKETS: u32 = 64;
-/// The lowest ids are those of buckets, and no flow has one.
-const BUCKET_IDS: u32 = 1 << 16;
 
 fn bucket_of(flow: FlowId, rule: RuleId) -> FlowId {
-    FlowId((flow.0 % BUCKETS + BUCKETS * u32::from(rule.0)) % BUCKET_IDS)
+    FlowId((flow.0 % BUCKETS + BUCKETS * u32::from(rule.0)) % FlowId::BUCKET_IDS)
 }
 
 impl Key for FlowKey {
@@ -75,7 +73,7 @@ impl Key for FlowKey {
     }
 
     fn is_bucket(self) -> bool {
-        self.1.0 < BUCKET_IDS
+        self.1.is_bucket()
     }
 }
 
@@ -152,7 +150,7 @@ fn sender((_, ingress, dest, (priority, repair)): SenderKey, entry: &Entry<()>, 
 #[inline]
 fn flow_of(fragments: &Fragments, packet: &Dissection<'_>) -> FlowId {
     let hash = fragments.share(packet.fragments(), packet.hash() as u32);
-    FlowId(if hash < BUCKET_IDS { hash + BUCKET_IDS } else { hash })
+    FlowId(if hash < FlowId::BUCKET_IDS { hash + FlowId::BUCKET_IDS } else { hash })
 }
 
 impl Default for Traffic {

@@ -8,9 +8,10 @@ use crate::ingress::steps::crosses;
 use crate::ingress::view::View;
 use crate::link::{FAILED, Shift};
 use crate::map::{Step, Tunnel};
+use crate::owner::CLEARLY_NEW;
 use crate::vector::{Freedom, Motive, bears};
 use crate::wire::{Growth, Hop};
-use crate::{Flow, FlowId, PathId, Rate, Span, Time};
+use crate::{Flow, FlowId, PathId, Rate, Sender, Span, Time};
 
 /// How long the forwarding plane's meter takes to show the full rate of a new flow.
 pub(in crate::ingress) const METERED_WITHIN: Span = Span::millis(300);
@@ -134,17 +135,29 @@ impl Route {
 
     /// How much more these flows send into the tunnel than the route did at its last change.
     ///
-    /// The growth is given as zero until the load that the hold began with is known.
+    /// The rates of running flows wander, so a rise counts only as far as new flows explain it, unless it is large and
+    /// no flow sends in bursts. A route with neither, which relays nothing, has had a steady load. It gives no time in
+    /// which others' growth could excuse it. The growth is given as zero until the load that the hold began with is known.
     pub fn growth(&self, node: &View<'_>, flows: &[Flow], tunnel: Tunnel) -> Growth {
         let age = node.vector.law.hold - self.hold_left(node);
         let noted = node.now - self.hold.changed <= age + METERED_WITHIN && !self.hold.baseline_is_open;
-        let crossing = self.paths.iter().filter(|(_, path)| crosses(&path.steps, tunnel));
-        let rate = crossing
-            .map(|(&id, path)| carried(flows, id) - path.baseline)
-            .sum::<f64>()
-            .min(self.most_growth(flows));
+        let is_crossing = |id| self.paths.get(&id).is_some_and(|path| crosses(&path.steps, tunnel));
+        let is_new = |flow: &&Flow| flow.began > self.hold.changed || flow.id.is_bucket();
+        let mut crossing = flows.iter().filter(|flow| is_crossing(flow.path));
+        let sent: Rate = crossing.clone().map(|flow| flow.rate).sum();
+        let new: Rate = crossing.clone().filter(is_new).map(|flow| flow.rate).sum();
+        let baselines = self.paths.iter().filter(|(id, _)| is_crossing(**id)).map(|(_, path)| path.baseline);
+        let rise = sent - baselines.sum::<Rate>();
+        let is_clear = rise > CLEARLY_NEW * sent && crossing.all(|flow| flow.bursts.is_none());
+        let rate = if is_clear { rise } else { rise.min(new) }.min(self.most_growth(flows));
+        let is_steady = !is_clear && !flows.iter().any(|flow| is_new(&flow)) && !self.relays_for_others(node);
         let seconds = age.min(node.now - self.hold.changed).as_secs().round() as u8;
-        Growth { rate: if noted { rate } else { 0.0 }, seconds }
+        Growth { rate: if noted { rate } else { 0.0 }, seconds: if is_steady { 0 } else { seconds } }
+    }
+
+    fn relays_for_others(&self, node: &View<'_>) -> bool {
+        let is_relayed = |sender: &Sender| sender.dest == self.dest && sender.ingress != node.me();
+        node.vector.table.next_hop(self.dest).is_some_and(|link| node.senders(link).iter().any(is_relayed))
     }
 
     /// Raises the baselines once the flows that began just before the last change are metered in full, so
