@@ -289,7 +289,11 @@ impl Detector {
             let overflows = queued && run.all.lost > 0.0 && run.offered() > LIGHT_DATA;
             bulk || pressed || packets > BUSY * run.length.as_secs() || overflows
         };
-        signs.into_iter().find_map(|(sign, run)| Some((sign, run.filter(fills)?)))
+        // If far more passed at the end of a run, the bottleneck was idle in its first part, and jitter passed for a queue.
+        let latest = self.history.back().filter(|it| it.all.packets >= ENOUGH_PACKETS);
+        let is_even =
+            |run: &Sample| latest.is_none_or(|it| it.delivered().min(it.offered()) < 2.0 * run.offered());
+        signs.into_iter().find_map(|(sign, run)| Some((sign, run.filter(fills).filter(is_even)?)))
     }
 
     /// The shortest stretch of the latest samples in which a queue has grown too smoothly to be jitter.
