@@ -456,7 +456,10 @@ impl Capacity {
 
     /// Whether the link needs every tick.
     pub fn is_active(&self, now: Time) -> bool {
-        self.is_hurried(now) || self.train.is_some() || self.wants_train(now)
+        self.is_hurried(now)
+            || self.train.is_some()
+            || self.pace.is_some() && self.pacer.is_making_way()
+            || self.wants_train(now)
     }
 
     fn is_hurried(&self, now: Time) -> bool {
@@ -525,7 +528,14 @@ impl Capacity {
             self.meter.start_queue(queued());
         }
         self.pace = pace;
-        pace
+        let load = self.load();
+        pace.map(|pace| {
+            if self.is_surging(now) && pace >= UNHINDERED {
+                pace
+            } else {
+                self.pacer.smooth(pace, &self.bottleneck, load)
+            }
+        })
     }
 
     /// Adds the counts that this module keeps to those noted for a hello that is leaving.

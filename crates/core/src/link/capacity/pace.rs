@@ -2,8 +2,9 @@
 //! where light flows can pass heavy ones, and not in the tunnel.
 
 use super::bottleneck::Bottleneck;
-use super::estimate::{ALIKE, GAIN, Limit};
+use super::estimate::{ALIKE, GAIN, LIGHT, Limit};
 use super::load::Load;
+use crate::link::liveness::TICK;
 use crate::{Rate, Span, Time};
 
 /// A pace that is faster than any tunnel. With it, traffic goes through the flow queue only to have its bulk
@@ -16,6 +17,8 @@ pub(super) const MOST_BACKOFF: f64 = 0.25;
 /// How old a measurement of the queue is by the time that it is acted on, beyond the round trip.
 pub(super) const LAG: Span = Span::millis(100);
 
+/// On a line under this rate, 20 Mbit/s, a large packet takes over half a millisecond.
+const SLOW: Rate = 2.5e6;
 /// Traffic goes through the flow queue for this long after it last nearly filled the link.
 const QUEUED_FOR: Span = Span::secs(30);
 
@@ -36,6 +39,8 @@ pub(super) struct Bounds {
 pub(super) struct Pacer {
     /// Traffic goes through the node's flow queue until this time.
     queued_until: Time,
+    /// The bytes of the last train that bulk has yet to make way for.
+    owed: f64,
 }
 
 impl Pacer {
@@ -45,7 +50,11 @@ impl Pacer {
         let load = uplink.unwrap_or(own);
         let is_nearly_full =
             bottleneck.is_measured() && ALIKE * ALIKE * load.offered() > bottleneck.capacity();
-        if is_nearly_full || bottleneck.is_congested(now) || far_host.is_some() {
+        if is_nearly_full
+            || is_slow_and_busy(bottleneck, load)
+            || bottleneck.is_congested(now)
+            || far_host.is_some()
+        {
             self.queued_until = now + QUEUED_FOR;
         }
         let of_line = bottleneck.pace(now, load).map(|pace| uplink.map_or(pace, |all| share(pace, own, all)));
@@ -55,6 +64,36 @@ impl Pacer {
             bulk.map(|most| if own.bulk > 0.0 { (own.firm + most).min(UNHINDERED) } else { UNHINDERED });
         [of_line, far_host, of_bulk].into_iter().flatten().reduce(Rate::min)
     }
+
+    pub fn note_train(&mut self, bytes: f64) {
+        self.owed = bytes;
+    }
+
+    pub fn is_making_way(&self) -> bool {
+        self.owed > 0.0
+    }
+
+    /// Lowers the `pace` for the next tick, so that light flows meet no queue in the tunnel. That drops nothing which the
+    /// line would have carried, so the rest of the link need not know of it.
+    ///
+    /// A line that bulk fills would take a second to work off a train, so the bulk makes way for it. On a slow line a
+    /// few packets that come together are a long queue, so they leave no faster than the line takes them.
+    pub fn smooth(&mut self, pace: Rate, bottleneck: &Bottleneck, load: Load) -> Rate {
+        let spare = if pace < UNHINDERED { load.bulk.min(pace / 2.0) } else { 0.0 };
+        let cut = spare.min(self.owed / TICK.as_secs());
+        self.owed = if cut < spare || spare < pace / LIGHT { 0.0 } else { self.owed - cut * TICK.as_secs() };
+        let fits = load.offered() < bottleneck.rate() && !bottleneck.is_adjusting();
+        if pace >= UNHINDERED && fits && is_slow_and_busy(bottleneck, load) {
+            GAIN * bottleneck.rate()
+        } else {
+            pace - cut
+        }
+    }
+}
+
+/// Whether chance alone would queue packets for several milliseconds on the line.
+fn is_slow_and_busy(bottleneck: &Bottleneck, load: Load) -> bool {
+    bottleneck.is_measured() && bottleneck.rate() < SLOW.min(2.0 * load.offered())
 }
 
 /// The share of the pace to give up so that our `queue` in the tunnel empties within twice the time that a

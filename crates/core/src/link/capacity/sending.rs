@@ -96,6 +96,7 @@ impl Capacity {
     pub(super) fn start_train(&mut self, now: Time, allowances: &mut Allowances, late: bool) -> Option<Time> {
         let (order, allowance) = self.order(now, allowances, late)?;
         allowance.spend(now, order.price());
+        self.pacer.note_train((order.cars * order.size) as f64);
         self.trains_sent = self.trains_sent.wrapping_add(1);
         let lasts = self.train.insert(Train::new(now, self.trains_sent, order, self.is_rested(now))).lasts;
         if self.needs_feelers() && self.bottleneck.line.exact {
