@@ -57,6 +57,17 @@ impl Fault {
         Self { steps, suspects, kinds, found: now, needed: now, mapped: now, mended: false, tests: 0 }
     }
 
+    /// A fault whose tunnel is known. If the map has no way to `dest` through that just now, the tunnel stands for the path.
+    pub fn of_tunnel(
+        now: Time,
+        (graph, dest): (&Graph, NodeId),
+        step: Step,
+        kinds: BTreeSet<FlowKind>,
+    ) -> Self {
+        let fault = Self::new(now, vec![step], kinds);
+        Self { steps: fault.way_through(graph, dest).unwrap_or(vec![step]), ..fault }
+    }
+
     pub fn hits(&self, flow: &Flow) -> bool {
         flow.kinds().any(|kind| self.kinds.contains(&kind))
     }

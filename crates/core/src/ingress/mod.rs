@@ -513,6 +513,14 @@ impl Ingress {
         self.review_lifted(node);
     }
 
+    pub fn hear_dropped(&mut self, node: &mut View<'_>, dest: NodeId, tunnel: Tunnel, to: NodeId) {
+        if node.vector.law.detours && !node.flows(dest).is_empty() {
+            self.with(node, dest, |entry, node, cx| {
+                entry.route.hear_dropped(node, cx, Step { tunnel, to, cost: Metric::ZERO })
+            });
+        }
+    }
+
     /// Has the routes whose holds a shift has lifted look for shorter paths at once.
     fn review_lifted(&mut self, node: &mut View<'_>) {
         let now = node.now;

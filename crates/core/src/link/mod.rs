@@ -99,6 +99,8 @@ pub(crate) struct Link {
     host: Host,
     /// When a failure began that the next review is to report.
     failed_at: Option<Time>,
+    /// See [`Review::drops_unseen`].
+    drops_unseen: bool,
     /// The link's condition at its last review.
     reviewed: Condition,
     may_carry_data: bool,
@@ -117,6 +119,8 @@ pub(crate) struct Review {
     /// When the link failed or resumed, if it has. Either is a change of topology.
     pub changed_at: Option<Time>,
     pub shift: Option<Shift>,
+    /// The link has again lost much of its data while its tests passed, so those cannot show when it is mended.
+    pub drops_unseen: bool,
     pub new_condition: Option<Condition>,
     /// The link has been silent for unusually long, and will be suspended if that goes on.
     pub suspect: bool,
@@ -597,6 +601,7 @@ impl Link {
         Some(Review {
             changed_at: changed_at.max(self.failed_at.take()),
             shift,
+            drops_unseen: std::mem::take(&mut self.drops_unseen),
             new_condition: (condition != was).then_some(condition),
             suspect: epoch.liveness.is_suspect(now),
         })

@@ -13,7 +13,7 @@ use super::capacity::{Circumstances, Fullness};
 use super::epoch::Echoed;
 use super::health;
 use super::liveness::TICK;
-use super::relapses::Trust;
+use super::relapses::{Fault, Trust};
 use super::sample::{Diagnosis, Sample};
 use super::{Link, SHUNNED};
 use crate::{Condition, Metric, Span, Time};
@@ -94,6 +94,7 @@ impl Link {
             self.health.observe(now, sample, diagnosis, self.capacity.is_varying_load(), echoed.jitter * 2);
         if let Some(step) = step {
             step.fault.into_iter().for_each(|fault| _ = self.relapses.note(step.since, now, fault));
+            self.drops_unseen |= matches!(step.fault, Some(Fault::Unseen(health::VERY_LOSSY..)));
             // Loss that began with a rise of the load may be that load's doing, and is then no change of topology.
             self.failed_at = self.failed_at.max(step.failed_at.filter(|_| self.capacity.is_load_steady()));
         }

@@ -69,6 +69,8 @@ enum Newcomer {
 pub(crate) struct Owner {
     /// The links that have shifted for the worse, until the ingresses of their detours have been told.
     shifts: Vec<(LinkId, Shift)>,
+    /// The links that drop data which their tests do not show, until their senders have been told.
+    pub droppers: Vec<LinkId>,
     accounts: BTreeMap<Queue, Account>,
     rounds: BTreeMap<Queue, Shedding>,
     watchers: BTreeMap<LinkId, Watchers>,

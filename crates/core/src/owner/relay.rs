@@ -28,6 +28,8 @@ const MOST_WAITING_BYTES: usize = 2 << 20;
 const WATCHED_FOR: Span = Span::secs(8);
 /// Bounds the memory that other nodes' probes can fill, for each link.
 const MOST_WATCHERS: usize = 2048;
+/// Bounds the notices that one fault causes. Lighter senders are told if the link drops their data too.
+const MOST_TOLD_OF_DROPS: usize = 64;
 
 /// Whether a link's cost has become far worse: over twice the `old` one, plus 2 ms. The price of a metered link counts once.
 pub(crate) fn has_jumped(old: Metric, new: Metric) -> bool {
@@ -296,6 +298,7 @@ impl Owner {
     /// Finds the links that have gone down, become far worse or shifted for the worse, and tells the ingresses whose
     /// detours cross them.
     pub fn report_failures(&mut self, node: &mut View<'_>) {
+        std::mem::take(&mut self.droppers).into_iter().for_each(|link| tell_of_drops(node, link));
         let has_failed = |(&link, watchers): (&LinkId, &mut Watchers)| {
             let cost = node.vector.cost(link);
             let has_failed = has_jumped(watchers.cost, cost);
@@ -351,6 +354,17 @@ fn asked_branches(probe: &Probe, claim: Claim) -> impl Iterator<Item = (NodeId, 
 /// Whether the probe has reached the relay at which its routes part.
 fn is_at_branches(probe: &Probe) -> bool {
     probe.ahead.is_empty() && !probe.branches.is_empty()
+}
+
+/// Tells the link's heaviest senders that it drops their data. Only they can test it with packets like those.
+fn tell_of_drops(node: &mut View<'_>, link: LinkId) {
+    let Some(to) = node.vector.table.port(link).map(|port| port.neighbour) else { return };
+    let mut senders = Vec::from_iter(node.senders(link).iter().copied().filter(|it| !it.repair));
+    senders.sort_by(|a, b| b.rate.total_cmp(&a.rate));
+    let routes = senders.iter().take(MOST_TOLD_OF_DROPS).map(|it| (it.ingress, it.dest));
+    for (ingress, dest) in BTreeSet::from_iter(routes) {
+        node.notify(ingress, Body::Dropped { dest, link, to });
+    }
 }
 
 /// Whether traffic from `ingress` to `dest` leaves by this node's next hop.

@@ -259,6 +259,7 @@ impl Router {
             self.vector.note_shift(now, id, shift);
             self.traffic.owner.note_shift(id, shift);
         }
+        self.traffic.owner.droppers.extend(review.drops_unseen.then_some(id));
         if let Some(condition) = review.new_condition {
             self.vector.counters.link_suspensions += u64::from(condition == Condition::Suspended);
             self.vector.events.push_back(Event::Link { link: id, condition });

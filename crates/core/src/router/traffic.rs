@@ -187,6 +187,9 @@ impl Traffic {
             Body::Shifted { link, age, kind } => {
                 self.ingress.hear_shift(&mut parts.ingress(), Tunnel { owner: from, link }, age, kind)
             }
+            Body::Dropped { dest, link, to } => {
+                self.ingress.hear_dropped(&mut parts.ingress(), dest, Tunnel { owner: from, link }, to)
+            }
             Body::CopyPoll => answer_copy_poll(&mut parts.ingress(), from),
             Body::CopyCount(count) => self.ingress.hear_copy_count(&mut parts.ingress(), from, count),
             Body::Offer(offer) => self.owner.hear_offer(&mut parts.owner(), from, offer),

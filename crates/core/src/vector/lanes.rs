@@ -39,9 +39,11 @@ impl Lane {
         match message {
             Message::Probe(probe) => Self::of_probe(probe.purpose),
             Message::Notice(notice) => match notice.body {
-                Body::Report { .. } | Body::TurnedBack { .. } | Body::Evict { .. } | Body::Shifted { .. } => {
-                    Alarm
-                }
+                Body::Report { .. }
+                | Body::TurnedBack { .. }
+                | Body::Evict { .. }
+                | Body::Shifted { .. }
+                | Body::Dropped { .. } => Alarm,
                 Body::Solicit { .. }
                 | Body::SolicitCrowd { .. }
                 | Body::Offer(_)

@@ -46,6 +46,9 @@ pub enum Body {
     Evict { link: LinkId, dest: NodeId },
     /// To an ingress whose detour crosses this tunnel: it shifted for the worse, at most so long ago.
     Shifted { link: LinkId, age: Span, kind: ShiftKind },
+    /// To an ingress whose flows to `dest` cross this tunnel to the neighbour `to`: it keeps dropping much of its data,
+    /// although its own tests pass.
+    Dropped { dest: NodeId, link: LinkId, to: NodeId },
     /// To an egress: what has arrived of the protected packets?
     CopyPoll,
     /// To an ingress: this has.
@@ -199,6 +202,12 @@ impl Notice {
                 put_age(out, *age);
                 out.push(*kind as u8);
             }
+            Body::Dropped { dest, link, to } => {
+                out.push(32);
+                out.node(*dest);
+                out.varint(link.0);
+                out.node(*to);
+            }
             Body::CopyPoll => out.push(13),
             Body::CopyCount(it) => {
                 out.push(14);
@@ -269,6 +278,7 @@ impl Notice {
                 age: age(reader)?,
                 kind: ShiftKind::from_flags(reader.u8()?),
             },
+            32 => Body::Dropped { dest: reader.node()?, link: link(reader)?, to: reader.node()? },
             13 => Body::CopyPoll,
             14 => Body::CopyCount(CopyCount {
                 numbered: reader.varint()?,

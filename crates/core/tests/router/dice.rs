@@ -275,6 +275,7 @@ impl Dice {
                 kind: self.shift_kind(),
             },
             6 => Body::Evict { link: self.link(), dest: self.node() },
+            7 if self.flag() => Body::Dropped { dest: self.node(), link: self.link(), to: self.node() },
             7 => Body::CopyPoll,
             10 => Body::Stranded { is_over: self.flag() },
             11 => Body::PartStranded(StrandedPart {

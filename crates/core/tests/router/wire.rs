@@ -388,6 +388,10 @@ fn messages() -> Vec<(Message, &'static str)> {
         ),
         (notice(Body::Evict { link, dest }), "13 09 0009 0102 40 0c 0102 03"),
         (
+            notice(Body::Dropped { dest: NodeId(7), link, to: NodeId(8) }),
+            "13 0b 0009 0102 40 20 0007 03 0008",
+        ),
+        (
             notice(Body::Shifted { link, age: Span::millis(3200), kind: ShiftKind::Policed }),
             "13 09 0009 0102 40 16 03 32 04",
         ),

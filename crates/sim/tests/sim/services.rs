@@ -29,6 +29,14 @@ fn a_blocked_port_darkens_only_its_own_flows_and_only_those_leave() {
     assert!(hit_flows(&report) == 1 && report.last_minute.excess_ms.max < 0.1, "{report}");
 }
 
+/// The tunnel's owner sees the loss, but its padding passes, so only the flow's ingress can test for the mend.
+#[test]
+fn a_flow_returns_to_a_tunnel_that_blocked_its_port_only_once_that_is_open() {
+    let set = |at_s, port: Option<u16>| json!({"at_s": at_s, "do": "set", "a": "near", "b": "b", "blocked_port": port});
+    let report = run(&two_ways(330, vec![flow(53, 0.5)], json!([set(15, Some(53)), set(140, None)])));
+    assert!(hit_flows(&report) == 1 && report.last_minute.excess_ms.max < 0.1, "{report}");
+}
+
 #[test]
 fn flows_leave_a_relay_that_damages_their_packets_though_its_tunnels_lose_none() {
     let damage = json!([{"at_s": 15, "do": "set", "a": "near", "b": "b", "damages": true}]);

@@ -58,6 +58,25 @@ impl Route {
         has_left
     }
 
+    /// Takes an owner's word that its tunnel drops the route's packets and passes its own tests. The owner would try it
+    /// again after a while, and its traffic would be lost again. So it counts as a dark path, which only a test in the
+    /// likeness of the heaviest flow can open.
+    pub fn hear_dropped(&mut self, node: &View<'_>, cx: &mut Context, step: Step) {
+        let mut riders = node.flows(self.dest);
+        let crosses_it =
+            |flow: &Flow| self.paths.get(&flow.path).is_some_and(|it| crosses(&it.steps, step.tunnel));
+        // The vector's path may never have been probed.
+        let is_known = riders.iter().any(crosses_it);
+        riders.retain(|flow| if is_known { crosses_it(flow) } else { flow.path == PathId::VECTOR });
+        let Some(heaviest) = riders.first().map(|flow| FlowKind::Single(flow.id)) else { return };
+        let kinds = riders.iter().map(|flow| FlowKind::Priority(flow.priority)).chain([heaviest]).collect();
+        self.faults.known.retain(|fault| !fault.suspects.iter().eq([&step.tunnel]));
+        let fault = Fault::of_tunnel(node.now, (&cx.graph(node, RECENT_MAP), self.dest), step, kinds);
+        if self.faults.known.len() < MOST_FAULTS {
+            self.faults.known.push(fault);
+        }
+    }
+
     /// The kinds that a verdict names, less any priority that is dark only for being a few flows' own.
     fn kinds_to_move(&self, node: &View<'_>, dark: &DarkPath) -> BTreeSet<FlowKind> {
         let (mut kinds, mut riders) = (dark.kinds.clone(), node.flows(self.dest));
