@@ -97,6 +97,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [Evidence has ranks](evidence-has-ranks.md)
 - [One verdict for a link, and which of its rules pay](one-verdict.md)
 - [What excuses a change within the hold (bug 1452)](what-excuses-a-change.md)
+- [Games on a slow line](games-on-a-slow-line.md)
 - [One record of relapses](relapses.md)
 - [Pacing, and bulk TCP in the market](pacing.md)
 - [False capacities on fast links](false-capacities-on-fast-links.md)

@@ -23,4 +23,12 @@ On real daemons the games now have a p99 of 14 ms, against 122 before, in one ru
 
 **The bar for a load is gone.** A new policer that dropped over half was taken for a failure. Its tunnel was barred for a minute, and the load offered again to acquit it. Such a loss now gets a trial like any other, as a trial that first sends more does no harm. What fits then stays on the tunnel. That mended two known issues.
 
-**Left.** A tunnel that drops one port, and passes padding, still draws its traffic back after each term.
+**A tunnel that drops one port,** and passes padding, still drew its traffic back after each term.
+
+That is now handed to the ingresses. When a tunnel is barred for a loss of a quarter or more, its owner tells its senders. Each takes the tunnel for a dark path, which only tests in the likeness of its heaviest flow can open. Of ten seeds of `peak` that broke Repair by a blocked port, five no longer do. In three the first return already comes after 10 s.
+
+| option | why not |
+|---|---|
+| longer terms | any return breaks Repair, and a long term breaks Locality once the fault has gone |
+| no bar, and only the ingress's own verdict | that takes 4 to 6 s in place of 1, and over 10 s for TCP |
+| telling the senders at the first loss | one packet of padding has passed by then, which it does two times in five on a tunnel that loses 60% of everything |

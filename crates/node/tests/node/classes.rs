@@ -175,3 +175,22 @@ fn an_exported_scenario_keeps_the_priority_and_protection_of_a_far_nodes_flows()
     classes.sort();
     assert_eq!(classes, [r#"["high",true]"#, "[null,null]"]);
 }
+
+/// The streams fill two thirds of the line, so no limit is ever met. But their packets come together now and then.
+#[test]
+fn a_game_passes_the_bursts_of_steady_streams_on_a_slow_line() {
+    let mut network = Network::new(2, &[]);
+    network.plug_delayed(&[(1, 2, 5)]);
+    narrow(&mut network, 1, 2, 2.0, 100);
+    network.start_all();
+    let game = network.stream(1, 2, 60);
+    network[game].every = Span::millis(7);
+    let streams = network.load(1, 2, "10.9.0.2", 12, 0.1);
+    let next = network[streams[0]].next;
+    streams.iter().for_each(|&stream| network[stream].next = next);
+    network.run_for(Span::secs(20));
+    let first = network[game].sent.len();
+    network.run_for(Span::secs(20));
+    let late = network[game].arrived_since(first).filter(|it| it.delay > Span::millis(20)).count();
+    assert!(late < 28 && network.lost(&streams) == 0, "{late} of 2,800");
+}

@@ -124,7 +124,7 @@ fn a_very_lossy_path_beats_a_dark_one_whichever_fault_came_first() {
     }
 }
 
-/// Padding passes the tunnel, so only traffic can show that it still drops data. It is tried once in this time.
+/// Padding passes the tunnel, so only packets like the stream's can show that it still drops data.
 #[test]
 fn a_barred_tunnel_draws_no_traffic_from_drained_relays() {
     for drained in [&[][..], &[4], &[4, 5]] {
@@ -137,7 +137,6 @@ fn a_barred_tunnel_draws_no_traffic_from_drained_relays() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: drains add up to more than a barred tunnel")]
 fn nor_from_five_of_them_in_a_row() {
     let lost = |drained: usize| {
         let way = [1, 4, 5, 6, 7, 8, 3].windows(2).map(|ends| (ends[0], ends[1], 3));
@@ -147,7 +146,7 @@ fn nor_from_five_of_them_in_a_row() {
         share_lost(&mut network, stream, REPAIR * 5)
     };
     assert!(lost(2) < 0.05);
-    assert!(lost(5) < 0.05, "known issue: drains add up to more than a barred tunnel");
+    assert!(lost(5) < 0.05);
 }
 
 fn lost_in_three_restarts(network: &mut Network, stream: StreamId, node: usize) -> usize {

@@ -1,9 +1,9 @@
-//! Lines so slow that they pass under a hundred packets a second.
+//! Slow lines, most of which pass under a hundred packets a second.
 
 use neap_core::{Condition, LinkId};
 use neap_scenario::{MILLISECOND, Params, SECOND};
 
-use crate::rig::{DELAY, Pair, steady};
+use crate::rig::{DELAY, Load, Pair, steady};
 
 /// Overloads a line. Returns the share of what is sent into it that it loses, and whether it stays sound and busy.
 fn overload(seed: u64, mbit: f64, load: f64) -> (f64, bool) {
@@ -72,5 +72,18 @@ fn a_thin_flow_is_not_paced_on_a_line_whose_delay_swings_and_that_loses_nothing(
             let pace = pair.routers[0].link_view(pair.time(), LinkId(0)).pace;
             assert_eq!(pace, None, "at step {step} with seed {seed}");
         }
+    }
+}
+
+/// The shortest train takes 19 ms of this line, and the pace leaves only 2% in which to work that off.
+#[test]
+fn bulk_makes_way_for_a_train_on_a_slow_line() {
+    for seed in 0..4 {
+        let line = Params { buffer: 100 * MILLISECOND, ..Params::new(DELAY, 4e6) };
+        let mut pair = Pair::with_tunnels(seed, &[line]);
+        pair.tunnels[0].load = Load { mbit: 10.0, window: Some(30) };
+        pair.run(40 * SECOND);
+        let queued = (0..9000).filter(|_| pair.run(10 * MILLISECOND).1 > 10.0).count();
+        assert!(queued < 45, "for {queued} of 9,000 hundredths with seed {seed}");
     }
 }
