@@ -13,6 +13,6 @@ These are single runs of 90 to 120 s on a shared machine. TCP filled 95.8% of th
 
 **Not built.** Smaller cars would make the train itself short. But a shaper's smallest bucket passes such a train whole, and the error in a packet's overhead would be an eighth of the result. So a game still waits up to 19 ms behind a train, for a packet or two.
 
-The second rule bends the principle that only congestion sets a pace. It ends as soon as the load no longer fits the line or surges, and the rest of the link does not see it, so it teaches no limit.
+The second rule bends the principle that only congestion sets a pace. It ends as soon as the load no longer fits the line, and the rest of the link does not see it, so it teaches no limit.
 
 **A wrong guess.** The first runs showed the same spikes in four rigs at once. Those were the machine's.

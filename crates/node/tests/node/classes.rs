@@ -4,7 +4,7 @@ use neap_api::control::flows::{Flows, Query};
 use neap_api::control::{Answer, Request, metrics};
 use neap_core::{Priority, Span};
 
-use crate::network::{Network, StreamId};
+use crate::network::{Network, Shaper, StreamId};
 use crate::restarts::narrow;
 
 const EF: u8 = 46 << 2;
@@ -181,7 +181,8 @@ fn an_exported_scenario_keeps_the_priority_and_protection_of_a_far_nodes_flows()
 fn a_game_passes_the_bursts_of_steady_streams_on_a_slow_line() {
     let mut network = Network::new(2, &[]);
     network.plug_delayed(&[(1, 2, 5)]);
-    narrow(&mut network, 1, 2, 2.0, 100);
+    network.wire(1, 2).shaper = Shaper::new(2.0, 1500, Span::millis(100));
+    network[1].config += "[[class]]\nname = 'games'\nmatch = [{ ports = [5000] }]\npriority = 'high'\n";
     network.start_all();
     let game = network.stream(1, 2, 60);
     network[game].every = Span::millis(7);

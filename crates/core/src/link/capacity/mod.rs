@@ -529,13 +529,7 @@ impl Capacity {
         }
         self.pace = pace;
         let load = self.load();
-        pace.map(|pace| {
-            if self.is_surging(now) && pace >= UNHINDERED {
-                pace
-            } else {
-                self.pacer.smooth(pace, &self.bottleneck, load)
-            }
-        })
+        pace.map(|pace| self.pacer.smooth(pace, &self.bottleneck, load))
     }
 
     /// Adds the counts that this module keeps to those noted for a hello that is leaving.
