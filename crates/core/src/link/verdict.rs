@@ -94,7 +94,9 @@ impl Link {
             self.health.observe(now, sample, diagnosis, self.capacity.is_varying_load(), echoed.jitter * 2);
         if let Some(step) = step {
             step.fault.into_iter().for_each(|fault| _ = self.relapses.note(step.since, now, fault));
-            self.drops_unseen |= matches!(step.fault, Some(Fault::Unseen(health::VERY_LOSSY..)));
+            // On a link that is paced, the loss may be that of a load which no sender's test would have.
+            self.drops_unseen |= matches!(step.fault, Some(Fault::Unseen(health::VERY_LOSSY..)))
+                && !self.capacity.is_varying_load();
             // Loss that began with a rise of the load may be that load's doing, and is then no change of topology.
             self.failed_at = self.failed_at.max(step.failed_at.filter(|_| self.capacity.is_load_steady()));
         }

@@ -190,8 +190,8 @@ fn a_game_passes_the_bursts_of_steady_streams_on_a_slow_line() {
     let next = network[streams[0]].next;
     streams.iter().for_each(|&stream| network[stream].next = next);
     network.run_for(Span::secs(20));
-    let first = network[game].sent.len();
+    let (lost, first) = (network.lost(&streams), network[game].sent.len());
     network.run_for(Span::secs(20));
     let late = network[game].arrived_since(first).filter(|it| it.delay > Span::millis(20)).count();
-    assert!(late < 28 && network.lost(&streams) == 0, "{late} of 2,800");
+    assert!(late < 28 && network.lost(&streams) == lost, "{late} of 2,800");
 }
