@@ -144,6 +144,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [The extended data header](extended-header.md)
 - [A header that is enough for a relay](a-header-for-relays.md)
 - [Fast ends](fast-ends.md): joined UDP, longer batches, and why the egress stays as it is
+- [The program's size](program-size.md)
 - [The sealed data path, and a lab that cannot read it](the-sealed-data-path.md)
 - [The plane apart from its I/O](plane-and-back-ends.md)
 - [The node without I/O or a clock](node-without-io.md)

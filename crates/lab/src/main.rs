@@ -40,7 +40,15 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let command = Command::parse();
+    // The other threads and parts of a run would wait for ever for one that has panicked. In a search it is a failed seed.
+    let (report, status) =
+        (std::panic::take_hook(), if matches!(command, Command::Search(_)) { 1 } else { 2 });
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(status);
+    }));
+    let outcome = match command {
         Command::Sim(args) => sim::sim(&args),
         Command::Search(args) => search::search(args),
         Command::Sweep(args) => sweep::sweep(&args),

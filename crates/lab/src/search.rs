@@ -59,7 +59,7 @@ struct Breaches {
 struct Totals {
     tried: u64,
     failed: u64,
-    /// For each verdict, and for panics and invalid runs, the seeds that failed so.
+    /// For each verdict, and for invalid runs, the seeds that failed so.
     failures: BTreeMap<String, BTreeSet<u64>>,
     /// By the name of each count in a report's `severe`.
     severe: BTreeMap<&'static str, Breaches>,
@@ -82,7 +82,7 @@ impl Totals {
         for (what, _) in failures {
             self.failures.entry(what.into()).or_default().insert(trial.seed);
         }
-        let Ok(report) = &trial.report else { return };
+        let report = &trial.report;
         for promise in &report.promises {
             *self.kept.entry(promise.name.clone()).or_default() +=
                 u64::from(promise.verdict == Verdict::Kept);
@@ -135,7 +135,7 @@ fn failure_lines(trial: &Trial, as_json: bool) -> Vec<String> {
     let (failures, Trial { seed, about, .. }, replay) = (trial.failures(), trial, trial.replay_command());
     if as_json && !failures.is_empty() {
         let failures = BTreeMap::from_iter(failures);
-        let severe = trial.report.as_ref().ok().and_then(|report| report.severe);
+        let severe = trial.report.severe;
         let line =
             json!({"seed": seed, "about": about, "replay": replay, "failures": failures, "severe": severe});
         return vec![line.to_string()];

@@ -1,7 +1,6 @@
 //! Starts a run's threads, and lets them report, so that none can hold up the others.
 
 use std::io::Write;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
 use std::thread::JoinHandle;
 
@@ -10,12 +9,10 @@ pub(super) fn tell(line: impl std::fmt::Display) {
     _ = writeln!(std::io::stderr(), "{line}");
 }
 
-/// The other threads, and the other parts, would wait for ever for one that has panicked. So that ends the run.
 pub(super) fn spawn<T: Send + 'static>(
     name: &str,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
-    let work = || catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::exit(2));
     thread::Builder::new().name(name.into()).spawn(work).expect("the system allows another thread")
 }
 

@@ -12,8 +12,10 @@ mod restless;
 mod schedule;
 mod traffic;
 
+use std::cell::Cell;
 use std::ops::Range;
-use std::panic::catch_unwind;
+use std::panic;
+use std::sync::Once;
 
 use neap_judge::{Report, Verdict};
 use neap_scenario::file::ScenarioFile;
@@ -106,7 +108,30 @@ impl Family {
 
     /// Tries the seeds on every core, and hands over each trial as it ends.
     pub fn search(self, seeds: Range<u64>, each: impl Fn(Trial) + Sync) {
-        seeds.par_bridge().for_each(|seed| each(Trial::run(self, seed)));
+        static NAMES_PANICS: Once = Once::new();
+        thread_local!(static RUNNING: Cell<Option<(Family, u64)>> = const { Cell::new(None) });
+        NAMES_PANICS.call_once(|| {
+            let report = panic::take_hook();
+            panic::set_hook(Box::new(move |panic| {
+                RUNNING
+                    .get()
+                    .inspect(|&(family, seed)| eprintln!("{}  # panic", family.replay_command(seed)));
+                report(panic);
+            }));
+        });
+        seeds.par_bridge().for_each(|seed| {
+            RUNNING.set(Some((self, seed)));
+            let trial = Trial::run(self, seed);
+            RUNNING.set(None);
+            each(trial);
+        });
+    }
+
+    fn replay_command(self, seed: u64) -> String {
+        match self {
+            Self::Peak => format!("neap-lab search --replay {seed}"),
+            family => format!("neap-lab search --family {} --replay {seed}", family.name()),
+        }
     }
 }
 
@@ -131,27 +156,20 @@ pub struct Trial {
     pub seed: u64,
     /// The network and the faults, in a few words.
     pub about: String,
-    /// Or the message of a panic.
-    pub report: Result<Report, String>,
+    pub report: Report,
 }
 
 impl Trial {
     pub fn run(family: Family, seed: u64) -> Self {
         let file = family.scenario(seed);
         let scenario = file.resolve().expect("a drawn scenario is valid");
-        let report = catch_unwind(|| simulate(&scenario, Options::default(), |_| {})).map_err(|panic| {
-            let text = panic.downcast_ref::<String>().map(String::as_str);
-            text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("the run panicked").to_owned()
-        });
+        let report = simulate(&scenario, Options::default(), |_| {});
         Self { family, seed, about: format!("{}, {} events", file.about, file.events.len()), report }
     }
 
     /// What went wrong: for each thing, a short name and the evidence. Empty if the seed passed.
     pub fn failures(&self) -> Vec<(&str, &str)> {
-        let report = match &self.report {
-            Ok(report) => report,
-            Err(message) => return vec![("panic", message)],
-        };
+        let report = &self.report;
         let broken = report.promises.iter().filter(|promise| promise.verdict == Verdict::Broken);
         let broken =
             broken.map(|promise| (&*promise.name, &**promise.examples.first().unwrap_or(&promise.evidence)));
@@ -159,9 +177,6 @@ impl Trial {
     }
 
     pub fn replay_command(&self) -> String {
-        match self.family {
-            Family::Peak => format!("neap-lab search --replay {}", self.seed),
-            family => format!("neap-lab search --family {} --replay {}", family.name(), self.seed),
-        }
+        self.family.replay_command(self.seed)
     }
 }

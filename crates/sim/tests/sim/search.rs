@@ -51,7 +51,7 @@ const RATES_AT_PEAK: &[(&str, f64)] = &[
 fn search(family: Family, seeds: Range<u64>) -> Vec<Run> {
     let runs = Mutex::new(Vec::new());
     family.search(seeds, |trial| {
-        let failures = trial.report.as_ref().map_or(vec!["panic".into()], failures);
+        let failures = failures(&trial.report);
         runs.lock().unwrap().push((trial.replay_command(), failures));
     });
     runs.into_inner().unwrap()
@@ -79,7 +79,7 @@ fn with_rules_no_packet_is_ever_out_of_bounds_and_no_verdict_fails_more_often() 
     let known = [RATES, &[("rules", 0.005)]].concat();
     let run = |draw: u64| {
         let trial = Trial::run(Family::Rules, draw / 3 * 4 + [0, 1, 3][(draw % 3) as usize]);
-        (trial.replay_command(), trial.report.as_ref().map_or(vec!["panic".into()], failures))
+        (trial.replay_command(), failures(&trial.report))
     };
     Rates { known: &known, batch: 90 }.assert(|draws| draws.into_par_iter().map(run).collect());
 }
