@@ -222,3 +222,14 @@ fn a_large_roll_comes_whole_in_pages_that_fit_an_errand() {
     }
     assert_eq!(rows, 1200);
 }
+
+#[test]
+fn of_two_servers_that_parted_gateways_have_given_one_name_the_earlier_keeps_it() {
+    let twin = Token::read(token(LATER).as_bytes()).unwrap().pass("S50", key(51).public).unwrap();
+    let (earlier, later) = (seat(50, 20, 5, 2), Arc::new(Seat::sign(&twin, NodeId(10), 6, &key(1))));
+    let mut roll = roll(1);
+    assert!(roll.hear(&later) && roll.hear(&earlier));
+    assert_eq!(roll.guests(|_| true), [&earlier]);
+    assert_eq!(ask(&mut roll, NOW, 51, &Request::Keep(later)), Reply::Refused(Refusal::Name));
+    assert_eq!(ask(&mut roll, NOW, 50, &Request::Keep(earlier.clone())), Reply::Seated(earlier));
+}

@@ -28,7 +28,8 @@ pub fn leave(daemon: &dyn Daemon) -> anyhow::Result<String> {
     daemon.sleep(DRAIN);
     let Leaving { is_heard } = control::ask(daemon, &Request::Leave, DEFAULT_TIMEOUT)?;
     let end = daemon.now() + STOPS_WITHIN;
-    while ask_status().is_ok() {
+    // A daemon that refuses the question is exiting, and has yet to note that it has left.
+    while matches!(ask_status(), Ok(_) | Err(control::Error::Refused(_))) {
         ensure!(
             daemon.now() < end,
             "{name} has given its id back, but its daemon has not stopped; see its log"

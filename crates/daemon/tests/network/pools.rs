@@ -60,6 +60,15 @@ impl World {
         world
     }
 
+    /// The world prints the logs of only its first nodes.
+    fn assert_runs(&self, host: usize) {
+        let began = Instant::now();
+        while self.status(host).is_none() {
+            assert!(began.elapsed() < Duration::from_secs(30), "{}", self.read(host, "log"));
+            thread::sleep(Duration::from_millis(20));
+        }
+    }
+
     fn join_command(&self, host: usize, name: &str) -> String {
         let (token, [file, state]) =
             (self.path(0, "token"), ["toml", "state"].map(|kind| self.path(host, kind)));
@@ -76,7 +85,7 @@ impl World {
         let server = self.within(FAR, || TcpListener::bind(("10.9.0.3", 0))).unwrap();
         let call = || TcpStream::connect_timeout(&server.local_addr().unwrap(), Duration::from_millis(300));
 
-        self.within(host, || self.until("the far site answers", || call().is_ok()));
+        self.within(host, || self.until(&format!("the far site answers host {host}"), || call().is_ok()));
     }
 
     fn leave(&mut self, host: usize) {
@@ -213,7 +222,11 @@ fn a_thousand_replacements_leave_memory_and_disk_flat() {
                 }))
             })
         });
-        replaced.iter().for_each(|&host| world.start(host));
+        for &host in &replaced {
+            assert!(round == 0 || world.reap(host), "{}", world.read(host, "log"));
+            world.start(host);
+        }
+        replaced.iter().for_each(|&host| world.assert_runs(host));
         replaced.iter().for_each(|&host| world.until_it_reaches_far(host));
         let measure = |node| {
             let status = fs::read_to_string(format!("/proc/{}/status", world.thread(node, "neap"))).unwrap();

@@ -20,7 +20,7 @@ pub struct Keys {
     own: Vec<Arc<OwnKey>>,
     former_until: Time,
     policy: Option<Arc<Policy>>,
-    /// As in the roll. An id has no seat if its holder has been revoked, or only another node has told of it.
+    /// As in the roll. An id has no seat if its holder is no longer present, or only another node has told of it.
     members: BTreeMap<NodeId, Option<Arc<Seat>>>,
 }
 
@@ -56,7 +56,9 @@ impl Keys {
 
     pub fn follow_member(&mut self, roll: Option<&Roll>, node: NodeId) {
         match roll.filter(|it| it.has(node)) {
-            Some(roll) => self.members.insert(node, roll.seat(node).cloned()),
+            Some(roll) => {
+                self.members.insert(node, roll.seat(node).filter(|_| roll.is_present(node)).cloned())
+            }
             None => self.members.remove(&node),
         };
     }
