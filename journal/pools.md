@@ -36,7 +36,7 @@ At first it was to learn only from members' records and calls. That misses exact
 - **"The record's flag is all that leaving needs."** The last two seconds of each sender's packets were then never reported, and showed in `neap sla` as unknown, with a possible gap of 4.2 s. Now senders drop the member when they hear the flag, and it stays until it has reported their blocks.
 - **"The history needs nothing."** It names a node some seconds after an event, and so blamed the next holder for its predecessor's going. It also grew by 0.7 MB in 1,000 replacements. Joins and leaves are now no entries.
 - **"Only a server with a seat gets the policy."** A member whose gateway was revoked lost its seat, was therefore not told of the revocation, and went back to the revoked gateway for another. Anyone who has had a seat may now fetch it.
-- **"Visits are fast enough."** A node answered 100 a second, 20 at once, and kept 64. A hundred servers needed three each, and the last reached the far site after 5.5 and 6.4 s in two runs. With 300 a second at a gateway, one visit for both questions, and 1 s instead of 2 for a dead gateway, it was 4.5 to 4.9 s in three. Those ran on four cores of a busy machine, and the three changes were not measured apart. The test's own polling became lighter too.
+- **"Visits are fast enough."** A node answered 100 a second, 20 at once, and kept 64. A hundred servers needed three each, and the last reached the far site after 5.5 and 6.4 s in two runs. With 300 a second at a gateway, one visit for both questions, and 1 s instead of 2 for a dead gateway, it was 4.5 to 4.9 s in three. Those ran on four cores of a busy machine, and the three changes were not measured apart. The test's own polling became lighter too, and took a reset for an answer, which the host's own seal can send. With a real connection, and on a busier machine, the worst was 7.8 to 13.8 s. It lay about 4 s behind the median in three of four runs, which suggests a timer: a stalled fetch holds a member up for 5 s, and a sealing call can rest for 4.
 - **"A member's key can stay until the next holder's record comes."** That holder's first call is faster than its record, so each replacement counted as a forged handshake at the far node. The key now goes when its member does.
 - **A member waited 3 s at each start** for its dead gateway to say which policy it holds. It has just compared policies with a live one, so it now waits 0.1 s.
 
