@@ -8,6 +8,6 @@
 
 **Fix.** Our own queue is empty for as large a share of the time as the line is idle. So up to 80% of the capacity, the sixth shortest of the last 96 delays is not ours, and counts (`link/busy_delay.rs`).
 
-**Test.** `a_busy_tunnel_that_turns_jittery_is_left` in `sim/tests/sim/beliefs.rs` broke Locality before the fix.
+**Test.** `a_busy_tunnel_that_turns_jittery_is_left` in `sim/tests/sim/changing_tunnels.rs` broke Locality before the fix.
 
 **Cost.** The figure is well under the mean delay, so a smaller gap may stay. Links with bulk flows, or over 80% full, are as before.

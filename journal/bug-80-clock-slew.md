@@ -8,6 +8,6 @@
 
 **Fix.** While the clocks are unsound, and for a sudden drop that a slew could explain, a long-held round trip is left out and an immediate answer is asked for (`link/slew.rs`). An unslewed system clock was set aside: it stops in a suspend, and would not help beside an older neighbour.
 
-**Test.** `a_clock_that_is_being_slewed_draws_no_flow_and_repels_none` in `sim/tests/sim/beliefs.rs`.
+**Test.** `a_clock_that_is_being_slewed_draws_no_flow_and_repels_none` in `sim/tests/sim/changing_tunnels.rs`.
 
 **Cost.** Twice the hellos on such a link. A path that becomes shorter is noticed one round trip later.

@@ -8,7 +8,7 @@
 
 **Fix.** A link that loses over half of its data has all of the node's links send padding of that size. The same fault at the receiver's provider is found by other nodes, so a node also tests its link to a neighbour when it hears of a failure on another's way there.
 
-**Test.** The two `tunnels_of_a_*` tests in `sim/tests/sim/beliefs.rs` waited 13 and 16 s before the fix.
+**Test.** The two `tunnels_of_a_*` tests in `sim/tests/sim/changing_tunnels.rs` waited 13 and 16 s before the fix.
 
 **Cost.** One packet of padding for each link, at most every 4 s, from the node's allowance.
 

@@ -17,7 +17,7 @@ The second search moved on at each retransmission, and remembered the node that 
 
 **Still open.** UDP has no such signal, and goes to the nearest node. That needs the gateways to share their tables, which was not attempted.
 
-**Tests.** `packet/tests/switch/anycast/guesses.rs`. Its first two failed before, as did those of three nodes and of an idle connection.
+**Tests.** `packet/tests/switch/anycast/misread_faults.rs`. Its first two failed before, as did those of three nodes and of an idle connection.
 
 **Cost.** 128 KiB on a node that sends. Each delivered TCP segment has its flags looked at, and one with FIN or RST costs a lookup. Each wrong node costs the connection a retransmission, or two if it is silent, and each doubles the wait: the last of five silent nodes takes 27 s. Two real losses in a row in its first 10 s cost one more.
 

@@ -1,18 +1,18 @@
 //! Whole networks of real routers in virtual time.
 
-mod beliefs;
+mod changing_tunnels;
 mod checkpoint;
 mod crowds;
 mod false_failures;
 mod faults;
 mod found;
 mod full_streams;
-mod guesses;
 mod health;
 mod hosts;
 mod known_issues;
 mod least_bad;
 mod lines;
+mod misread_faults;
 mod model;
 mod next_hops;
 mod pacing;
