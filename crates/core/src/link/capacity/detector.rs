@@ -374,6 +374,16 @@ mod tests {
     }
 
     #[test]
+    fn a_sample_in_which_the_load_only_began_measures_nothing() {
+        let mut detector = Detector::default();
+        let [length, far_length] = [25, 35].map(Span::millis);
+        detector.observe(Sample::example(0, 1.0, 0.0, [2, 12]), Span::ZERO);
+        detector
+            .observe(Sample { length, far_length, ..Sample::example(200, 1.25, 0.0, [12, 22]) }, Span::ZERO);
+        assert!(detector.sign(false, false).is_none());
+    }
+
+    #[test]
     fn a_longer_path_only_stands() {
         assert_eq!(signs(&[(1.0, 0.0, 200); 3]), [None, None, Some(Sign::Standing)]);
         assert_eq!(signs(&[1, 2, 200].map(|queue| (1.0, 0.0, queue))), [None; 3]);
