@@ -147,7 +147,6 @@ impl Account {
     pub fn is_needed(&self) -> bool {
         Self::is_needed_for(&Usage { offered: self.usage.offered.max(self.firm) + self.repair, ..self.usage })
             || self.bulk > 0.0
-            || self.observed < self.past.kept_until
             || !self.grants.is_empty()
             || !self.bulk_grants.is_empty()
             || !self.repair_grants.is_empty()

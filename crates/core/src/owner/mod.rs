@@ -145,7 +145,9 @@ impl Owner {
                 }
             }
         }
-        self.accounts.retain(|queue, account| busy.contains(queue) && account.is_needed());
+        self.accounts.retain(|queue, account| {
+            busy.contains(queue) && (account.is_needed() || now < account.past.kept_until)
+        });
         for (_, shedding) in self.rounds.extract_if(.., |queue, _| !self.accounts.contains_key(queue)) {
             shedding.cancel(node);
         }
