@@ -45,3 +45,34 @@ They save a tenth to a fifth of the loss after a fault. But they cannot replace 
 ## Not built
 
 Compressing each segment would gain a constant factor for all messages. But offers would still be one for each route, and rounds that time out and ask again are what once made the streams collapse.
+
+## What the first build got wrong
+
+- **It left routes on hold out of crowds,** so they would have left at about a hundred a second. They are now offered if none is free. This was found by reading, and no run shows its gain.
+- **Faster relief spent too many holds.** In seed 182 of `crowds`, 43 of an ingress's 46 routes left a trunk 0.4 s after their flows began, a moment before its own tunnel was found to overflow too. A crowd with one move now waits until its flows are a second old. That seed loses 0.095 Gbit for 0.089, and has no stuck flow for 11.
+- **About a tenth of `crowds` is still stuck,** as before. In the one seed that was traced, a trunk's overflow hid its load from a narrow tunnel behind it, which then granted that room to others.
+
+Beside daemons of 0.4.1, 256 routes overloaded a trunk threefold among 36 real daemons. All lost packets for under 2 s, in one run each: 43 Mbit with no old daemon, 44 with an old owner, 48 with an old relay on the detour, 46 with half or all of the ingresses old, and 37 with all old. So at that size crowds gain nothing.
+
+## A bet on one narrow line after another
+
+`one_move_sheds_enough` was stuck in 5 of 120 draws. In two, a link took its limit from a sample in which the load had only begun, which was mended in the link. In three, hasty claims moved the flows from one unmeasured narrow line to the next, and the window closed with them on the last.
+
+| hasty claims | stuck in 120 draws | failing in 600 seeds of `faults` |
+|---|---|---|
+| always | 5 | 22 |
+| never | 84 | 25 |
+| **not for a flow that has just been detoured** | 2, and none with the link's fix | 23 |
+
+## Five thousand nodes
+
+[The manual](../docs/performance.md#5000-nodes-simulated) has the figures of seed 301. The build was the first with crowds. It lacked the fixes above, and the rule that only new flows and a lasting overflow break a hold.
+There was no time for a second run, or for a whole one of the build before, which took 28 GB by its fourth second. Earlier figures are of servers that were made leaves, and do not compare.
+
+| miss | what is known |
+|---|---|
+| flaps | All five are spills by a route on hold. Those in `world-1000` were routes with a new flow, for which others' rerouted load seems to have passed for growth |
+| loss | The site's death and its return cost about 8% and 7% of a second's traffic, where the aim leaves 7.5% for the whole run. After the death, tunnels were offered 25, 12, 6 and 3 Gbit/s too much in successive seconds |
+| the slowest relief | One trunk overflowed for 18 s beside parallel ones that had only lower bounds. It slowed from 150 routes a second to under 20 as the start's window closed, and claims had to wait for trains. A long train may never be paid for while short ones take the node's allowance. That is a guess: a network cut down to that continent did not show it |
+| outage | The flows that waited longest were nearly all from one small site, which tried one stale way after another |
+| memory | 22 GB at time 0. By a sampled heap of 1,000 nodes, the largest parts are what each neighbour has announced, the destinations, the map's lists and its graph, at about a tenth each. Sharing the lists among the simulator's routers would save under 4 GB |
