@@ -9,8 +9,8 @@ So an owner had to [ration its requests](many-small-senders.md), and moved at mo
 
 ## The two designs
 
-- **Crowds** ("Relieve a full tunnel by crowds and pooled claims", kept). The auction stays. An ingress makes one offer for all its lighter routes, and claims that differ only in their last tunnel share a probe.
-- **Marks** ("Relieve an overflow by marks, in settling windows", and then "Remove relief by marks"). An overflowing queue tells each ingress its share. Routes whose settling window lets them correct a mistake go at once, without grants, and spread over the ways round by lot. The rest negotiate, as crowds.
+- **Crowds** (d2ec802d, kept). The auction stays. An ingress makes one offer for all its lighter routes, and claims that differ only in their last tunnel share a probe.
+- **Marks** (8ee3e30e, removed in ed726225). An overflowing queue tells each ingress its share. Routes whose settling window lets them correct a mistake go at once, without grants, and spread over the ways round by lot. The rest negotiate, as crowds.
 
 | | before | crowds | marks |
 |---|---|---|---|
@@ -76,3 +76,5 @@ There was no time for a second run, or for a whole one of the build before, whic
 | the slowest relief | One trunk overflowed for 18 s beside parallel ones that had only lower bounds. It slowed from 150 routes a second to under 20 as the start's window closed, and claims had to wait for trains. A long train may never be paid for while short ones take the node's allowance. That is a guess: a network cut down to that continent did not show it |
 | outage | The flows that waited longest were nearly all from one small site, which tried one stale way after another |
 | memory | 22 GB at time 0. By a sampled heap of 1,000 nodes, the largest parts are what each neighbour has announced, the destinations, the map's lists and its graph, at about a tenth each. Sharing the lists among the simulator's routers would save under 4 GB |
+
+With that rule (1cb73641), `world-1000` kept every verdict on seed 302. Seed 301 had one flap on the wire and none in the tables, where the first build had up to eight. Their outages were at most 0.9 s, and they lost 0.09 and 0.11%.
