@@ -111,6 +111,10 @@ impl Prospect {
         if settling && !fleeing {
             ready = ready.max(node.vector.worsened(dest) + SETBACK_SPREADS_IN);
         }
+        if now < ready && node.vector.is_late {
+            // What follows reads the meters, and could only put the move off further.
+            return Some(ready);
+        }
         let is_urgent = is_longer(best.metric + gain, URGENT, best.metric);
         let passengers = ingress.passengers(node, dest);
         // Detoured flows could not follow yet, and the change would hold them where they are for another minute.

@@ -26,9 +26,10 @@ const MAP_LAG: Span = Span::secs(2);
 /// Enough for every route of a large network at once. At the lasting rate a topic's files hold over half a day.
 const LIMIT: RateLimit = RateLimit::new(1000, Span::secs(5));
 /// For this long after a start, every route of a large network settles several times. Few of those without traffic are
-/// noted, as they would spend the topic's whole allowance, and much CPU when it is most needed.
+/// noted, as they would spend the topic's whole allowance, and much CPU when it is most needed. The same goes for a
+/// host that runs late.
 const STARTING: Span = Span::secs(30);
-const WHILE_STARTING: RateLimit = RateLimit::new(50, Span::secs(1));
+const WHILE_BUSY: RateLimit = RateLimit::new(50, Span::secs(1));
 /// One look reads the metrics of at most so many routes without traffic. On a large network they take turns.
 const IDLE_ROUTES_AT_ONCE: usize = 32;
 const LEFT_OUT_EVERY: Span = Span::secs(10);
@@ -74,7 +75,7 @@ fn queue_step(Step { from, to, .. }: Step) -> entry::Event {
 pub struct Recorder {
     allowances: [Allowance; Topic::EVENTS.len()],
     started: Time,
-    while_starting: RateLimit,
+    while_busy: RateLimit,
     /// Each with the time at which it is handed over.
     drafts: VecDeque<(Time, Draft)>,
     /// `None` for a route that is lost.
@@ -124,7 +125,7 @@ impl Recorder {
         let mut recorder = Self {
             allowances: Topic::EVENTS.map(|_| Allowance { limit: LIMIT, left_out: None }),
             started: now,
-            while_starting: WHILE_STARTING,
+            while_busy: WHILE_BUSY,
             drafts: VecDeque::new(),
             routes: BTreeMap::new(),
             next_idle: NodeId(0),
@@ -153,9 +154,9 @@ impl Recorder {
         (*first, *last, *sum) = (time.min(*first), time.max(*last), *sum + count);
     }
 
-    fn allow(&mut self, now: Time, topic: Topic) -> bool {
-        let is_settling = topic == Topic::IdleRoutes && now - self.started < STARTING;
-        let allowed = (!is_settling || self.while_starting.allow(now))
+    fn allow(&mut self, Observed { now, router, .. }: Observed<'_>, topic: Topic) -> bool {
+        let is_busy = now - self.started < STARTING || router.lateness(now) > Span::ZERO;
+        let allowed = (topic != Topic::IdleRoutes || !is_busy || self.while_busy.allow(now))
             && self.allowances[topic as usize].limit.allow(now);
         if !allowed {
             self.leave_out(topic, self.time, 1);
@@ -164,10 +165,9 @@ impl Recorder {
     }
 
     pub fn note_node(&mut self, seen: Observed<'_>, event: entry::Event) {
-        let now = seen.now;
         self.time = seen.time;
-        if self.allow(now, Topic::Tunnels) {
-            self.drafts.push_back((now, self.draft(Topic::Tunnels, None, Subject::Complete(event))));
+        if self.allow(seen, Topic::Tunnels) {
+            self.drafts.push_back((seen.now, self.draft(Topic::Tunnels, None, Subject::Complete(event))));
         }
     }
 
@@ -189,7 +189,7 @@ impl Recorder {
             | entry::Event::Queue { .. } => Topic::Overloads,
             _ => Topic::Tunnels,
         };
-        if self.allow(seen.now, topic) {
+        if self.allow(seen, topic) {
             let draft = self.draft(topic, neighbour, Subject::Complete(event));
             let tunnel = Some(seen.peers.get(link).name.clone());
             // The neighbour's name may still be on its way.
@@ -221,7 +221,7 @@ impl Recorder {
             if is_gone {
                 self.servers.retire(self.time, prefix, is_noted);
             }
-            if is_noted && self.allow(seen.now, topic) {
+            if is_noted && self.allow(seen, topic) {
                 let event = entry::Event::Anycast { prefix, from: seen.named(from) };
                 self.drafts.push_back((seen.now, self.draft(topic, Some(to), Subject::Complete(event))));
             }
@@ -258,9 +258,7 @@ impl Recorder {
                 self.note_node(seen, entry::Event::HostDelay { ms: rounded(delay.as_secs() * 1e3) });
             }
             Event::Route { dest, cause } => self.route(seen, dest, cause),
-            Event::Detour { dest, cause, ref left, ref joined }
-                if self.allow(seen.now, Topic::BusyRoutes) =>
-            {
+            Event::Detour { dest, cause, ref left, ref joined } if self.allow(seen, Topic::BusyRoutes) => {
                 let [left, joined] = [left, joined].map(|paths| {
                     paths.iter().filter_map(|nodes| self.detour_path(seen, dest, nodes)).collect()
                 });
@@ -298,7 +296,7 @@ impl Recorder {
         let topic = seen.topic_of_route(dest);
         // Each start finds every route, which says nothing.
         let Some(old) = self.routes.insert(dest, new) else { return };
-        if !self.allow(seen.now, topic) {
+        if !self.allow(seen, topic) {
             return;
         }
         let from = old.map(|old| {
@@ -474,7 +472,7 @@ impl Recorder {
             self.next_host_drops = seen.now + HOST_DROPS_EVERY;
             let event =
                 entry::Event::HostDrops { packets: drops - std::mem::replace(&mut self.host_drops, drops) };
-            if self.allow(seen.now, Topic::Overloads) {
+            if self.allow(seen, Topic::Overloads) {
                 let draft = self.draft(Topic::Overloads, None, Subject::Complete(event));
                 self.drafts.push_back((seen.now, Draft { time, ..draft }));
             }
@@ -506,7 +504,7 @@ impl Recorder {
         }
         for (dest, time, from, to) in changes {
             let topic = seen.topic_of_route(dest);
-            if self.allow(seen.now, topic) {
+            if self.allow(seen, topic) {
                 let subject = Subject::Route { cause: None, from: Some(from), to: Some(to) };
                 self.drafts.push_back((seen.now, Draft { time, ..self.draft(topic, Some(dest), subject) }));
             }
