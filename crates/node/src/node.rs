@@ -7,7 +7,7 @@ use neap_api::control::pools::Leaving;
 use neap_api::control::{Answer, PeerState, Reloaded, Request};
 use neap_config::Config;
 use neap_core::wire::Pause;
-use neap_core::{Event, LinkId, NodeId, Record, Router, Span, Time};
+use neap_core::{Event, LinkId, NodeId, Record, Router, STANDS_IN_FOR, Span, Time};
 use neap_host::Host;
 use neap_packet::Rulebook;
 use neap_plane::{Envelope, RESTART_WAIT, Snapshot, Unsent};
@@ -156,7 +156,7 @@ impl Node {
         }
         node.publish(now);
         // Packets from before the start are waiting in the device, and may be read before the first turn.
-        node.cx.plane.vouch(now);
+        node.vouch(now);
         (node, handover.map(|handover| handover.unsent(now)))
     }
 
@@ -279,7 +279,7 @@ impl Node {
             self.announce_roles(now);
         }
         self.publish(now);
-        self.cx.plane.vouch(now);
+        self.vouch(now);
         self.sealing.send(&mut self.cx, now);
         self.restarts.pauses.answer(&mut self.cx, now, &self.peers);
         self.poll_whys(now);
@@ -591,6 +591,13 @@ impl Node {
         host.change_routes(&mut cx.out, refresh.changes);
     }
 
+    /// Lets the plane go on by its snapshot for as long as the core would keep its epochs without a turn. On a late host that
+    /// includes the grace, as far as it will last. Drops would pass for the tunnels' loss, and so bring yet more work.
+    fn vouch(&self, now: Time) {
+        let router = &self.cx.router;
+        self.cx.plane.vouch(now + router.lateness(now).min(router.lateness(now + STANDS_IN_FOR)));
+    }
+
     /// Does what comes after the core's packets have left.
     fn end_turn(&mut self, now: Time) {
         if self.shutdown.has_said_goodbye() {
@@ -598,7 +605,7 @@ impl Node {
         }
         if self.restarts.pauses.greetings_sent() {
             self.publish(now);
-            self.cx.plane.vouch(now);
+            self.vouch(now);
         }
         self.census.poll(&mut self.cx, now, &self.peers, self.prefixes.forgotten());
         self.take_events(now);

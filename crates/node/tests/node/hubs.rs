@@ -219,3 +219,19 @@ fn a_hubs_restart_holds_packets_no_longer_for_its_many_neighbours() {
         "known issue: packets wait for every neighbour's key exchange, {many:?}"
     );
 }
+
+#[test]
+fn a_late_host_forwards_through_a_turn_that_its_grace_covers_and_a_host_without_grace_does_not() {
+    let stale_drops = |earlier_turns: usize| {
+        let mut network = Network::running(2, &[(1, 2)]);
+        network.stream(1, 2, 100);
+        network.run_for(Span::secs(30));
+        for ms in std::iter::repeat_n(500, earlier_turns).chain([3500]) {
+            network[1].long_turn = network.now..network.now + Span::millis(ms);
+            network.run_for(Span::millis(ms + 500));
+        }
+        network.status(1).counters.data.stale_drops
+    };
+    assert_eq!(stale_drops(5), 0);
+    assert!(stale_drops(0) > 0);
+}
