@@ -158,6 +158,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [AF_XDP and polling](af-xdp.md)
 - [Relaying in the kernel](relaying-in-the-kernel.md)
 - [A stand-in for a late host](a-stand-in-for-a-late-host.md)
+- [A thousand sealed daemons](a-thousand-sealed-daemons.md)
 - [Hop messages](hop-messages.md)
 - [Relaying in the driver, in place of AF_XDP](native-xdp.md)
 - [Bug 1414: late repeats and the next tunnel](bug-1414-late-repeats-blame-the-next-tunnel.md)
