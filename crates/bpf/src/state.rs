@@ -158,7 +158,7 @@ impl Counter {
         self.0[1].store(bytes, Relaxed);
     }
 
-    pub(crate) fn add(&self, [packets, bytes]: [u64; 2]) {
+    pub fn add(&self, [packets, bytes]: [u64; 2]) {
         self.0[0].fetch_add(packets, Relaxed);
         self.0[1].fetch_add(bytes, Relaxed);
     }
