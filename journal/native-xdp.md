@@ -25,3 +25,25 @@ A driver drops a redirected frame in silence if it cannot send it, as a veth doe
 ## Deleting AF_XDP
 
 It was 2,500 lines, with a second BPF program in hand-written instructions, and hooks in each turn of the forwarding threads. It still doubled the relay of a fleet that does not seal, which now gets more by sealing. At the ends it gained a fifth. `"send"` now means off, as it promised to attach no program.
+
+## Loading the relay
+
+Real ends need about ten times the relay's time for a packet, so the earlier benchmark measured them. Replayed messages are refused, and a rig without daemons would leave out the hub's hellos and meters. So `hub_load` borrows each real neighbour's keys and counters from the memory that it shares with its kernel, as its relay would. The hub is an unchanged daemon. Three things went wrong on the way.
+
+- A TAP device makes raw frames only if it does not block. Otherwise the hub pays for copying each socket buffer.
+- On Linux 6.18 a veth takes XDP's frames only if its GRO is turned on while it is up. Every packet was lost.
+- **Without `bandwidth` the hub did not settle.** A load that rises past a tunnel's known capacity is put through the flow queue, which closes the tunnel to the kernel. The daemon then holds the rate down, the tunnel opens, and the rate surges again. The kernel relayed 56 to 98%, and the hub made 100 to 270 thousand a second. With a `bandwidth` it relays 100%. This is not mended. The core would have to count the kernel's packets while a pace is `UNHINDERED`.
+
+## The program's time
+
+Each figure is the median of 400,000 calls of `BPF_PROG_TEST_RUN` on a busy EPYC of 3.2 GHz, with 60 to 300 bytes inside. About 200 ns of it is the call's own.
+
+| ns | XDP | `tc` |
+|---|---|---|
+| every access by a helper | 1,120 | 1,370 |
+| the headers and the checksum read and written where they lie, and no division | 900 | 1,100 |
+| counting before the packet is written, so that no atomic addition waits for those writes | 900 | 1,100 |
+
+The last needs a packet from another core's cache to show, and was not measured by itself. SipHash's 72 rounds take 320 ns of what is left. BPF has no rotation, so a round is 32 instructions, and that is the floor for this format. SipHash-1-3 would save a third of it, and was not tried, as the format was reviewed with 2-4.
+
+Reading in place first took Linux 6.12's verifier from 215,000 steps to 674,000 for a run, so only a single message is summed that way. That kernel also refuses a subtraction of pointers in 32 bits, which 7.3 allows.

@@ -13,7 +13,7 @@ pub const SAVED: usize = 12;
 pub const COUNTERS: u64 = 1 << 39;
 
 /// WireGuard's type for a transport message.
-const TRANSPORT: u32 = 4;
+pub(crate) const TRANSPORT: u32 = 4;
 /// The lowest byte of a hop key's index says whether the receiver's kernel relays the key's messages.
 pub const FOR_KERNEL: u8 = 0xfe;
 pub const FOR_DAEMON: u8 = 0xfc;
@@ -173,7 +173,12 @@ impl Checksum {
 
     #[inline]
     fn value(self) -> u64 {
-        (self.sum_of_sums % 0xffff_ffff) << 32 | (self.sum % 0xffff_ffff)
+        // The kernel would divide for `% 0xffff_ffff`.
+        let fold = |sum: u64| (sum >> 32) + (sum & 0xffff_ffff);
+        let [high, low] = [self.sum_of_sums, self.sum]
+            .map(|sum| fold(fold(sum)))
+            .map(|sum| (fold(sum + 1) - 1) & 0xffff_ffff);
+        high << 32 | low
     }
 }
 

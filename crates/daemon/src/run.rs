@@ -159,10 +159,11 @@ fn reason_against_kernel_relay(config: &Config) -> Option<&'static str> {
     (!config.kernel_relay).then_some("kernel_relay = false")
 }
 
-/// The kernel relays only sealed packets on built-in tunnels, and only a node that takes a policy can come to have any. The room
+/// The kernel relays only sealed packets on built-in tunnels, and only a node that takes a policy can come to have any. One with
+/// `xdp` is taken to be going to. The room
 /// cannot grow while the daemon runs, so there is some to spare.
 fn room_in_kernel(config: &Config) -> Room {
-    let may_seal = config.encryption.key.is_some() && config.follows_policy();
+    let may_seal = config.encryption.key.is_some() && (config.follows_policy() || config.xdp);
     let is_interface = |peer: &PeerConfig| matches!(peer.kind, PeerKind::Interface(_));
     let has_only_interfaces = !config.peers.is_empty() && config.peers.iter().all(is_interface);
     Room {

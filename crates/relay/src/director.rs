@@ -10,8 +10,7 @@ use neap_core::{LinkId, NodeId, Span, Table, Time};
 use neap_plane::{Hindrance, Snapshot, bump};
 use neap_tunnel::Session;
 
-use crate::Relay;
-use crate::program::NEEDS_SEALING;
+use crate::{Program, Relay};
 
 /// For how long after a turn of the control thread the kernel relays. Neighbours take relayed packets for a sign of life,
 /// so this delays the repair around a daemon that is paused. An idle daemon takes a turn every 113 ms.
@@ -207,17 +206,16 @@ impl Director {
     }
 
     fn xdp_status(&self) -> XdpStatus {
-        let problem =
-            match self.relay.program.get().map(|it| it.as_ref().and_then(|program| program.xdp.as_ref())) {
-                Some(Err(problem)) => problem,
-                _ if !self.relay.plane.snapshot.load().keys.as_ref().is_some_and(|keys| keys.seals()) => {
-                    NEEDS_SEALING
-                }
-                _ => {
-                    let packets = self.packets.saturating_sub(self.packets_behind_xdp);
-                    return XdpStatus { packets, ..self.relay.xdp.lock().clone() };
-                }
-            };
+        let seals = self.relay.plane.snapshot.load().keys.as_ref().is_some_and(|keys| keys.seals());
+        let problem = match self.relay.program.get() {
+            Some(Err(problem)) => problem,
+            _ if !seals => "it relays only in a fleet that seals from end to end",
+            Some(Ok(Program { xdp: Err(problem), .. })) => problem,
+            _ => {
+                let packets = self.packets.saturating_sub(self.packets_behind_xdp);
+                return XdpStatus { packets, ..self.relay.xdp.lock().clone() };
+            }
+        };
         XdpStatus { problems: vec![problem.into()], ..XdpStatus::default() }
     }
 

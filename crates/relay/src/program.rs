@@ -19,9 +19,6 @@ use crate::object::Object;
 /// The programs that the entry leads to, in the order of the program's `Stage`. All but the first serve built-in tunnels.
 const STAGES: [&str; 5] = ["neap_relay", "neap_from_hop", "neap_to_hop", "neap_check_run", "neap_send_run"];
 
-pub(crate) const NEEDS_SEALING: &str =
-    "it relays only between built-in tunnels, in a fleet that seals from end to end";
-
 /// What the program gets room for, which cannot grow while it runs.
 #[derive(Clone, Copy, Default)]
 pub struct Room {
@@ -104,7 +101,8 @@ impl Program {
         };
         let xdp = match &built_in {
             Ok(_) if room.xdp => object.load(Kind::Xdp, "neap_xdp").map_err(part_refused),
-            _ => Err(NEEDS_SEALING.into()),
+            Ok(_) => Err("it is off".into()),
+            Err(reason) => Err(format!("on built-in tunnels: {reason}")),
         };
         state.has_xdp.store(xdp.is_ok().into(), Relaxed);
         state.memories.store(memories as u32, Relaxed);

@@ -74,13 +74,19 @@ impl Datagram {
     pub fn read(&mut self) -> Option<()> {
         let Self { packet, headers, .. } = self;
         let is_v4 = packet.is_ipv4()?;
-        let (is_udp, outer, with_udp, udp) = if is_v4 {
+        if IS_XDP {
+            let words = packet.view(ETHERNET).take::<{ OUTER_HEADERS / 8 }>()?;
+            (0..OUTER_HEADERS / 8).for_each(|index| headers.set_word(index, words.get(index)));
+        } else if is_v4 {
             packet.load_network(headers.0.first_chunk_mut::<OUTER_HEADERS_V4>()?)?;
+        } else {
+            packet.load_network(&mut headers.0)?;
+        }
+        let (is_udp, outer, with_udp, udp) = if is_v4 {
             let is_udp = headers.0[0] == 0x45 && headers.0[9] == UDP && headers.number(6) & 0x3fff == 0;
             let with_udp = headers.number(2).wrapping_sub(OUTER_HEADERS_V4 - UDP_HEADER);
             (is_udp, OUTER_HEADERS_V4, with_udp, headers.word(2) >> 32 | headers.word(3) << 32)
         } else {
-            packet.load_network(&mut headers.0)?;
             (headers.0[0] >> 4 == 6 && headers.0[6] == UDP, OUTER_HEADERS, headers.number(4), headers.word(5))
         };
         let [from, to, said] = [0, 16, 32].map(|shift| u16::from_be((udp >> shift) as u16));
@@ -88,7 +94,7 @@ impl Datagram {
         self.start = packet.length().wrapping_sub(self.length);
         self.stride = if packet.stride() == 0 { self.length } else { packet.stride() };
         // With bytes after the IP packet, `start` would be wrong. The headers are then not found in front of it.
-        let is_placed = IS_XDP || packet.get(self.start.wrapping_sub(8))? == udp.to_ne_bytes();
+        let is_placed = IS_XDP || packet.word(self.start.wrapping_sub(8))? == udp;
         let is_known = !IS_XDP && self.start == outer || self.start == ETHERNET + outer;
         if !is_placed || !is_known || usize::from(said) != with_udp || self.length > MOST_IN_RUN * self.stride
         {

@@ -98,7 +98,20 @@ impl Frame {
             true => (length_and_checksum, 0),
             false => (words[5], ports | length_and_checksum << 32),
         };
-        packet.store_words(0, words, LEAD, start)?;
+        match packet.view(0).take::<8>() {
+            // The last word of either version's headers ends with the first bytes of the payload.
+            Some(bytes) => {
+                let joined = |index: usize, next: u64| words[index] >> (8 * LEAD) | next << (64 - 8 * LEAD);
+                (0..5).for_each(|index| bytes.set(index, joined(index, words[index + 1])));
+                if is_v4 {
+                    bytes.set(5, bytes.get(5) & !0xffff | words[5] >> (8 * LEAD));
+                } else {
+                    (5..7).for_each(|index| bytes.set(index, joined(index, words[index + 1])));
+                    bytes.set(7, joined(7, bytes.get(7) >> 48));
+                }
+            }
+            None => packet.store_words(0, words, LEAD, start)?,
+        }
         if !IS_XDP {
             packet.mend_checksum(start - 2, narrow(of_addresses), narrow(of_payload))?;
         }

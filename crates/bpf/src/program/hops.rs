@@ -27,10 +27,9 @@ const PAUSE_US: u32 = 1000;
 pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {
     let mut datagram = Datagram::new(packet);
     datagram.read()?;
-    let [4, 0, 0, 0, a, b, c, d, counter @ .., flags] = packet.get::<13>(datagram.start)? else {
-        return None;
-    };
-    let (index, is_last) = (u32::from_le_bytes([a, b, c, d]), flags >= 0x80);
+    let (first, second) = (packet.word(datagram.start)?, packet.word(datagram.start + 8)?);
+    let (index, counter, is_last) = ((first >> 32) as u32, second as u32, second & hop::COUNTERS != 0);
+    (first as u32 == hop::TRANSPORT).then_some(())?;
     let built_in = kernel::built_in(index >> 20).filter(|it| it.port.load(Relaxed) == datagram.port)?;
     // Only a control message has an odd length. If it is in a run of data, it is the last.
     if datagram.place(datagram.count() - 1).1 % 2 == 1 {
@@ -41,7 +40,6 @@ pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Opt
     if is_last || !hop::is_hop_index(index) || loan.index() != index {
         return None;
     }
-    let counter = u32::from_le_bytes(counter);
     let arrived @ &Arrived { from, now, .. } =
         &Arrived { counter, ..Arrived::new(state, index >> 20, &datagram)? };
     if !IS_XDP && state.has_xdp.load(Relaxed) != 0 {
@@ -52,7 +50,7 @@ pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Opt
         return None;
     }
     if follows_pause(built_in, index, now)
-        || open(&datagram, built_in, work, 0).is_none()
+        || open::<true>(&datagram, built_in, work, 0).is_none()
         || work.heads[0].first_byte() == DATA_PIECE
     {
         transit::divert_all(arrived);
@@ -115,8 +113,8 @@ fn follows_pause(built_in: &BuiltIn, index: u32, now: u64) -> bool {
 #[inline(never)]
 fn note_seen(&Arrived { link, datagram, counter, .. }: &Arrived<'_>) {
     let (at, length) = datagram.place(datagram.count() - 1);
-    let last = datagram.packet.get(at + 8).filter(|_| length % 2 == 0);
-    link.handover.see(last.map_or(counter, u32::from_le_bytes));
+    let last = datagram.packet.word(at + 8).filter(|_| length % 2 == 0);
+    link.handover.see(last.map_or(counter, |word| word as u32));
 }
 
 /// Remembers a packet that is to leave by an interface. It fails for a twin, which only the daemon can make differ.
@@ -136,11 +134,20 @@ fn sealing<'a>(built_in: &'a BuiltIn, work: &Workspace) -> &'a SealingSlot {
 }
 
 /// Fills the head of this number, if its message is authentic.
-fn open(datagram: &Datagram, built_in: &BuiltIn, work: &mut Workspace, number: usize) -> Option<()> {
+fn open<const IS_FIRST: bool>(
+    datagram: &Datagram,
+    built_in: &BuiltIn,
+    work: &mut Workspace,
+    number: usize,
+) -> Option<()> {
     work.head(number).read_message(datagram, number)?;
-    let (front, (at, length)) = (work.head(number).front, datagram.place(number));
-    work.read_rest(datagram, number, at + front.rest_offset(), length - front.rest_offset())?;
-    work.sum_rest(datagram, number);
+    let is_summed = IS_FIRST && work.head(number).sum_in_place(datagram).is_some();
+    let front = work.head(number).front;
+    if !is_summed {
+        let (at, length) = datagram.place(number);
+        work.read_rest(datagram, number, at + front.rest_offset(), length - front.rest_offset())?;
+        work.sum_rest(datagram, number);
+    }
     let (slot, loan) = (opening(built_in, work), work.passage.opening.1);
     work.head(number).reveal(&slot.key, loan)?;
     work.passage.bytes += usize::from(front.length);
@@ -190,6 +197,7 @@ fn conceal(onto: &BuiltIn, work: &mut Workspace, number: usize) -> Option<()> {
 
 fn send_one(arrived: &Arrived<'_>, work: &mut Workspace) -> Option<Action> {
     let (datagram, link) = (arrived.datagram, work.plan.sender.link.into());
+    count(arrived, work)?;
     work.heads[0].step(&work.plan, arrived.from.neighbour);
     let has_front = IS_XDP || work.plan.device == End::BUILT_IN;
     if has_front {
@@ -204,6 +212,15 @@ fn send_one(arrived: &Arrived<'_>, work: &mut Workspace) -> Option<Action> {
         true => (hop::message_length(front.length.into()), front.rest_offset()),
         false => (front.length.into(), front.rest_offset() - FRONT),
     };
+    if !IS_XDP && !has_front {
+        // The rest is about to move.
+        work.read_rest(
+            datagram,
+            0,
+            datagram.start + front.rest_offset(),
+            datagram.length - front.rest_offset(),
+        )?;
+    }
     work.frame.make_room(datagram, length)?;
     work.heads[0].write(datagram, work.frame.start(), has_front)?;
     if !IS_XDP && length != datagram.length && length > rest_offset {
@@ -211,6 +228,13 @@ fn send_one(arrived: &Arrived<'_>, work: &mut Workspace) -> Option<Action> {
     }
     let sum = work.heads[0].sum(has_front);
     send(arrived, work, length, sum)
+}
+
+/// Call this before the packet is written. An atomic addition would wait until those writes had reached the cache.
+fn count(arrived: &Arrived<'_>, Workspace { plan, passage, .. }: &Workspace) -> Option<()> {
+    let onto = arrived.state.link(plan.sender.link.into())?;
+    transit::count(arrived, plan, onto, passage.bytes, passage.longest);
+    Some(())
 }
 
 fn send(arrived: &Arrived<'_>, work: &mut Workspace, length: usize, sum: u64) -> Option<Action> {
@@ -223,7 +247,6 @@ fn send(arrived: &Arrived<'_>, work: &mut Workspace, length: usize, sum: u64) ->
     };
     frame.mark(plan.tos(onto), hop_limit);
     frame.send(arrived.datagram.packet, length, sum)?;
-    transit::count(arrived, plan, onto, passage.bytes, passage.longest);
     Some(Action::Redirect)
 }
 
@@ -252,7 +275,7 @@ pub fn check_run(state: &State, packet: Packet, work: &mut Workspace) -> Option<
                 work.passage.done = 0;
                 return packet.go_to(Stage::SendRun);
             }
-            open(datagram, built_in, work, next)?;
+            open::<false>(datagram, built_in, work, next)?;
             work.compare(next)?;
             work.passage.done += 1;
         }
@@ -272,6 +295,7 @@ pub fn send_run(state: &State, packet: Packet, work: &mut Workspace) -> Option<A
         for _ in 0..STEPS {
             let next = work.passage.done;
             if next >= datagram.count() {
+                count(arrived, work)?;
                 work.frame.take_way(&onto.way);
                 work.frame.make_room(datagram, datagram.length)?;
                 return send(arrived, work, datagram.length, 0);

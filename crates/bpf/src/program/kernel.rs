@@ -250,7 +250,7 @@ impl Packet {
     /// Whether it is IPv4 rather than IPv6. It fails for all else, and for a VLAN on top of this interface.
     pub fn is_ipv4(self) -> Option<bool> {
         let (protocol, has_vlan) = match IS_XDP {
-            true => (u16::from_be_bytes(self.get(ETHERNET - 2)?), false),
+            true => (u16::from_be((self.word(ETHERNET - 8)? >> 48) as u16), false),
             false => (u16::from_be(self.field(4) as u16), self.field(5) != 0),
         };
         (matches!(protocol, IPV4 | IPV6) && !has_vlan).then_some(protocol == IPV4)
@@ -306,11 +306,28 @@ impl Packet {
 
     /// Reads the start of the IP header. It fails for bytes that lie in another buffer than that, as a run's payload does.
     pub fn load_network<const N: usize>(self, into: &mut [u8; N]) -> Option<()> {
-        if IS_XDP {
-            return self.get(ETHERNET).map(|bytes| *into = bytes);
-        }
         // SAFETY: `bpf_skb_load_bytes_relative` writes so many bytes.
         succeeded(unsafe { helper!(68(self.0, 0, into.as_mut_ptr(), N, 1)) })
+    }
+
+    /// The packet's first buffer from this offset on. A call of a helper costs as much as copying a hundred bytes from there.
+    pub fn view(self, offset: usize) -> View {
+        let data = if IS_XDP { 0 } else { 19 };
+        let [start, end] = [data, data + 1].map(|field| self.field(field) as usize as *mut u8);
+        View { at: start.wrapping_add(offset), end }
+    }
+
+    /// The same for an offset that the verifier knows nothing of. It fails unless that is a small one.
+    pub fn view_at(self, offset: usize) -> Option<View> {
+        Some(self.hide(offset)).filter(|&offset| offset < 1 << 14).map(|offset| self.view(offset))
+    }
+
+    /// Reads eight bytes.
+    pub fn word(self, offset: usize) -> Option<u64> {
+        match self.view_at(offset).and_then(|mut view| view.take::<1>()) {
+            Some(words) => Some(words.get(0)),
+            None => self.get(offset).map(u64::from_ne_bytes),
+        }
     }
 
     /// # Safety
@@ -418,5 +435,44 @@ impl Packet {
         // SAFETY: `bpf_redirect_neigh` only reads so many bytes.
         let action = unsafe { helper!(152(device, next_hop.as_ptr(), size_of_val(&next_hop), 0)) };
         (action == Action::Redirect as i64).then_some(())
+    }
+}
+
+/// What is left of a packet's first buffer. The verifier refuses any use of it after a helper that may move the packet.
+pub struct View {
+    at: *mut u8,
+    end: *mut u8,
+}
+
+/// So many words in a packet. They need not be aligned, which the kernel allows wherever the processor does.
+pub struct Words<const N: usize>(*mut u64);
+
+impl View {
+    /// Moves past so many words, if it has them.
+    pub fn take<const N: usize>(&mut self) -> Option<Words<N>> {
+        let (words, next) = (Words(self.at.cast()), self.at.wrapping_add(8 * N));
+        (next <= self.end).then(|| self.at = next).map(|()| words)
+    }
+
+    pub fn len(&self) -> usize {
+        // Older verifiers let pointers be subtracted only whole.
+        core::hint::black_box(self.end as usize - self.at as usize)
+    }
+}
+
+impl<const N: usize> Words<N> {
+    pub fn get(&self, index: usize) -> u64 {
+        // SAFETY: `take` has found them within the packet. The read must stay as wide as it is written.
+        unsafe { self.0.add(index % N).read_volatile() }
+    }
+
+    pub fn half(&self, index: usize) -> u32 {
+        // SAFETY: the same.
+        unsafe { self.0.cast::<u32>().add(index % (2 * N)).read_volatile() }
+    }
+
+    pub fn set(&self, index: usize, word: u64) {
+        // SAFETY: the same. The kernel gives a program that writes a packet of its own.
+        unsafe { self.0.add(index % N).write_volatile(word) }
     }
 }

@@ -5,7 +5,7 @@ use neap_header::Fixed;
 
 use super::datagram::{Aligned, Datagram, MOST_IN_RUN};
 use super::frame::Frame;
-use super::kernel;
+use super::kernel::{self, View};
 use super::transit::{Header, Plan, TRAIL};
 use crate::built_in::{KeySlot, Loan};
 use crate::hop::{Checksum, FRONT, Front, message_length};
@@ -13,13 +13,16 @@ use crate::hop::{Checksum, FRONT, Front, message_length};
 /// The most covered words that the program handles.
 pub const MOST_COVERED: usize = 10;
 const FRONT_WORDS: usize = FRONT / 8;
+const HEAD_WORDS: usize = FRONT_WORDS + MOST_COVERED;
 /// The rest of a message is summed in blocks of so many words. So many blocks hold a jumbo frame.
 const BLOCK: usize = 8;
 const MOST_BLOCKS: usize = 144;
+/// So many hold a usual frame.
+const USUAL_BLOCKS: usize = 24;
 
 /// The front and the covered words of one message, and the checksum of its rest.
 pub struct Head {
-    words: [u64; FRONT_WORDS + MOST_COVERED],
+    words: [u64; HEAD_WORDS],
     pub front: Front,
     pub rest: Checksum,
 }
@@ -81,9 +84,43 @@ impl Head {
     #[inline(never)]
     pub fn read_message(&mut self, datagram: &Datagram, number: usize) -> Option<()> {
         let (at, length) = datagram.place(number);
-        datagram.packet.load(at, &mut self.words, length)?;
+        match datagram.packet.view_at(at).and_then(|mut view| view.take::<HEAD_WORDS>()) {
+            Some(words) => (0..HEAD_WORDS).for_each(|index| self.words[index] = words.get(index)),
+            None => datagram.packet.load(at, &mut self.words, length)?,
+        }
         self.front = Front::read(*self.words.first_chunk()?, length)?;
         (usize::from(self.front.covered) <= MOST_COVERED).then_some(())
+    }
+
+    /// Takes the checksum of the rest where that lies, if the message is alone in one buffer and is padded with zeros.
+    #[inline(never)]
+    pub fn sum_in_place(&mut self, datagram: &Datagram) -> Option<()> {
+        fn add<const N: usize>(checksum: &mut Checksum, view: &mut View) -> Option<()> {
+            view.take::<N>().map(|words| (0..2 * N).for_each(|index| checksum.add(words.half(index))))
+        }
+        let (packet, front, mut checksum) = (datagram.packet, self.front, Checksum::default());
+        let [length, stride] = [datagram.length, datagram.stride].map(|number| packet.hide(number));
+        let last = packet.view_at(datagram.start + length - 16)?.take::<2>()?;
+        let used = 16 - (length - FRONT - usize::from(front.length)) % 16;
+        let padding = last.get(0) & !bytes_before(used, 0) | last.get(1) & !bytes_before(used, 1);
+        let is_whole =
+            front.rest_offset() < FRONT + usize::from(front.length) && length <= 8 * BLOCK * USUAL_BLOCKS;
+        let mut view = packet.view_at(datagram.start + front.rest_offset())?;
+        if stride < length || !is_whole || padding != 0 {
+            return None;
+        }
+        for _ in 0..USUAL_BLOCKS {
+            let Some(()) = add::<BLOCK>(&mut checksum, &mut view) else { break };
+        }
+        // The verifier would follow the remainder anew for each number of blocks.
+        let mut view = packet.view_at(datagram.start + length - view.len())?;
+        _ = (
+            add::<4>(&mut checksum, &mut view),
+            add::<2>(&mut checksum, &mut view),
+            add::<1>(&mut checksum, &mut view),
+        );
+        self.rest = checksum;
+        Some(())
     }
 
     /// Reads the start of an interface's datagram into the place that it has in a message.
@@ -146,9 +183,14 @@ impl Head {
     #[inline(never)]
     pub fn write(&self, datagram: &Datagram, at: usize, has_front: bool) -> Option<()> {
         let (packet, length) = (datagram.packet, self.front.rest_offset());
-        match has_front {
-            true => packet.store_words(at, &self.words, 0, length),
-            false => packet.store_words(at, &self.words, FRONT, length - FRONT),
+        match packet.view_at(at).and_then(|mut view| view.take::<HEAD_WORDS>()) {
+            _ if !has_front => packet.store_words(at, &self.words, FRONT, length - FRONT),
+            Some(words) => {
+                let used = (0..HEAD_WORDS).take_while(|index| 8 * index < length);
+                used.for_each(|index| words.set(index, self.words[index]));
+                Some(())
+            }
+            None => packet.store_words(at, &self.words, 0, length),
         }
     }
 
