@@ -47,3 +47,7 @@ Each figure is the median of 400,000 calls of `BPF_PROG_TEST_RUN` on a busy EPYC
 The last needs a packet from another core's cache to show, and was not measured by itself. SipHash's 72 rounds take 320 ns of what is left. BPF has no rotation, so a round is 32 instructions, and that is the floor for this format. SipHash-1-3 would save a third of it, and was not tried, as the format was reviewed with 2-4.
 
 Reading in place first took Linux 6.12's verifier from 215,000 steps to 674,000 for a run, so only a single message is summed that way. That kernel also refuses a subtraction of pointers in 32 bits, which 7.3 allows.
+
+## The result
+
+[The figures](../docs/performance.md#relaying-in-the-kernel) miss the aims: XDP relays 1.15 times what the kernel forwards where 1.8 was wanted, and `tc` 0.54 times where 0.8 was. A packet takes 1,790 ns of the hub's core, against the 700 that the program takes by itself. The one profile is of a disturbed run, and gives the program half to two thirds of the driver's thread. So it runs at about half its speed on packets and counters that come from other cores' caches. It reads the whole payload for the checksum, which the kernel's forwarding and the prototype never touch. That is my guess at the gap, and it was not tested. The next steps would be to measure that with the sum left out, and to split the hub's core among the program, the meters of senders and the hellos.
