@@ -44,6 +44,7 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 
 ## Routing
 
+- [Rules about paths: metered tunnels and allowed sites in the core](rules-about-paths.md)
 - [Detours chosen at the ingress](detours.md)
 - [Why shedding stalled, and what a change must finish](negotiation.md)
 - [The hold, and what excuses a route from it](hold-and-excuses.md)

@@ -29,6 +29,8 @@ pub struct Detours {
     /// The path of every flow that has no other. It is the vector's, unless these are the detours of a [`Rule`] that
     /// has a path of its own.
     pub home: PathId,
+    /// A flow that is on the vector's path stays there, even if the home is another.
+    pub allows_vector: bool,
     /// More about the paths, that of the copies included. Only a bound rule's paths and metered ones are listed.
     pub ways: Vec<(PathId, Way)>,
     /// What the other rules allow of all this, in order, where that differs. `None` is for one that allows no path.
@@ -147,7 +149,8 @@ impl Detours {
     /// The detour of this id with its waypoints, or else the [home](Self::home) path.
     pub fn path(&self, id: PathId) -> (PathId, &[LinkId]) {
         let find = |id| self.paths.iter().find(|(known, _)| *known == id).map(|(_, links)| (id, &links[..]));
-        find(id).or_else(|| find(self.home)).unwrap_or((PathId::VECTOR, &[]))
+        let is_left = id != PathId::VECTOR || !self.allows_vector;
+        find(id).or_else(|| find(self.home).filter(|_| is_left)).unwrap_or((PathId::VECTOR, &[]))
     }
 
     /// See [`Self::ways`].

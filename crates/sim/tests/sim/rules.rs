@@ -207,13 +207,15 @@ fn flows_that_are_no_overflow_leave_a_metered_tunnel_for_a_road_without_room() {
 
 #[test]
 fn copies_keep_off_a_metered_tunnel_unless_their_originals_need_it() {
-    let run = Run::new(
-        40,
-        two_roads(19),
-        json!([ruled(5.0, json!({"protect": true}))]),
-        json!(cut(20, 39, "r", "b")),
-    );
-    assert!(run.metered_mbit(0.0..20.0) < IDLE_MBIT && run.metered_mbit(25.0..39.0) > 5.0, "{}", run.report);
+    for metered in ["overflow", "10ms"] {
+        let flows = json!([ruled(5.0, json!({"protect": true, "metered": metered}))]);
+        let run = Run::new(40, two_roads(19), flows, json!(cut(20, 39, "r", "b")));
+        assert!(
+            run.metered_mbit(0.0..20.0) < IDLE_MBIT && run.metered_mbit(25.0..39.0) > 5.0,
+            "{}",
+            run.report
+        );
+    }
 }
 
 /// From `eu-a` to `eu-b` by `uk` in 10 ms, by `eu-1` in 20 ms, or by `eu-2` in 30 ms.
@@ -361,4 +363,19 @@ fn a_bound_flow_leaves_a_hole_as_soon_as_it_has_an_allowed_way_round() {
     let [cut, mend] = cut(2, 20, "eu-2", "eu-b");
     let run = Run::new(35, json!(europe()), flows, json!([cut, hole, mend]));
     assert_eq!(run.delay_ms(0, 28.0), Some(30), "{}", run.report);
+}
+
+/// The metered tunnel becomes worth taking, but has room for only one of the two flows.
+#[test]
+fn a_flow_stays_on_the_vector_when_another_of_its_rule_has_found_a_better_path() {
+    let tunnels = json!([
+        tunnel("a", "r", 10),
+        tunnel("r", "b", 10),
+        with(metered("a", "b", 19), json!({"rate_mbit": 10}))
+    ]);
+    let flows = [1.0, 30.0].map(|rate_mbit| ruled(rate_mbit, json!({"metered": "5ms"})));
+    let shorter = json!({"at_s": 15, "do": "set", "a": "a", "b": "b", "delay_ms": 12, "delay_back_ms": 12});
+    let run = Run::new(50, tunnels, json!(flows), json!([shorter]));
+    assert_eq!([0, 1].map(|flow| run.delay_ms(flow, 48.0)), [Some(12), Some(20)]);
+    assert!(run.delivered_share(1, 4.0..50.0) > 0.999, "{}", run.report);
 }

@@ -17,7 +17,7 @@ use crate::ingress::view::View;
 use crate::link::LAST_RESORT;
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, is_longer, metered_tunnels};
 use crate::vector::SETTLING;
-use crate::{Cause, Event, Metric, PathId, Rule, RuleId, Span, Time};
+use crate::{Cause, Event, Flow, Metric, PathId, Rule, RuleId, Span, Time};
 
 /// How long a rule keeps its home, or the finding that it has none, after its last use.
 const KEPT_IDLE: Span = Span::secs(60);
@@ -149,7 +149,9 @@ impl Route {
         // The caller looks again as soon as the tunnels to a member of a group may have come.
         let is_awaited = cx.map.awaits(now, dest);
         home.searched = (!is_awaited).then_some(now);
-        let way = (!is_awaited).then(|| self.best_way(node, cx, id)).flatten();
+        // A new path would be a change of the route, which needs flows that have lost theirs for an excuse.
+        let is_spare = self.homes[&id].path.is_some() && self.keeps_its_flows(node, id);
+        let way = (!is_awaited && !is_spare).then(|| self.best_way(node, cx, id)).flatten();
         home.path =
             way.map(|way| self.adopt(node, cx, &home.rule, way)).or_else(|| self.best_path(node, &home.rule));
         // A map that is still growing, as after a start, may be about to show a path. Packets wait for that.
@@ -160,7 +162,7 @@ impl Route {
             && cx.graph(node, FRESH_MAP).distance(dest).is_finite();
         let is_news = std::mem::replace(&mut home.is_forbidden, is_forbidden) != is_forbidden;
         let path = home.path;
-        if let Some(path) = path.filter(|_| home.has_served) {
+        if let Some(path) = path.filter(|_| home.has_served && !is_spare) {
             let (left, joined) = (Vec::new(), vec![nodes(&self.paths[&path].steps)]);
             node.vector.report_change(Event::Detour { dest, cause: Cause::Repair, left, joined });
         }
@@ -177,11 +179,26 @@ impl Route {
         }
     }
 
+    /// Whether the rule has running flows, and all of them are on paths that the route still has.
+    fn keeps_its_flows(&self, node: &View<'_>, id: RuleId) -> bool {
+        let path = |flow: &Flow| self.moved.get(&flow.id).map_or(flow.path, |&(path, _)| path);
+        let flows = self.flows_under(node, id);
+        !flows.is_empty() && flows.iter().all(|flow| self.is_allowed(node.rule(id), path(flow)))
+    }
+
+    /// The rule's running flows, even while it has no path.
+    fn flows_under(&self, node: &View<'_>, id: RuleId) -> Vec<Flow> {
+        node.running()
+            .flows
+            .iter()
+            .copied()
+            .filter(|flow| (flow.dest, flow.rule) == (self.dest, id))
+            .collect()
+    }
+
     /// The best path that the map has for the rule. One that has been found dark is better than none.
     fn best_way(&self, node: &View<'_>, cx: &mut Context, id: RuleId) -> Option<Vec<Step>> {
-        let running = node.running().flows;
-        let flows =
-            Vec::from_iter(running.iter().copied().filter(|flow| (flow.dest, flow.rule) == (self.dest, id)));
+        let flows = self.flows_under(node, id);
         self.way_out(node, cx, id, &flows).or_else(|| self.least_suspect_way(node, cx, id, &[], &[]))
     }
 

@@ -69,6 +69,7 @@ impl Route {
             test: self.faults.test().filter(|_| is_tested),
             protection,
             home,
+            allows_vector: !rule.is_bound(),
             ways: ways.map(|(id, steps)| (id, way(steps))).collect(),
             ruled: Vec::new(),
         }

@@ -1,0 +1,48 @@
+# Rules about paths: metered tunnels and allowed sites in the core
+
+A premium line that was 1 ms faster took a whole backup, and nothing could keep replication inside a region. [The design](../docs/design/rules.md) describes what was built. The options below were weighed by reasoning, and only the chosen ones were built, so the others have no numbers.
+
+## Where the default rule lives
+
+Nearly all traffic is `overflow`, and must be repaired within 2 s at no extra cost. So the vector itself prices metered tunnels.
+
+| price | why not |
+|---|---|
+| a last resort, 30 s | a drain would not move traffic onto a metered line, and four such hops would count as a failed path |
+| that of a shunned tunnel, 15 s | the core waits for shunning to end, and two such hops would be a last resort |
+| a second or so, counted as delay | margins and "twice as slow" scale with delay, so Locality would be lost among metered paths |
+| **3.75 s, as a digit of its own** | it tells apart only three tunnels, and loss of under 25% never outweighs it. A smaller digit would be mistaken for the price of heavy loss |
+
+## Paths for the other rules
+
+| question | chosen | not chosen |
+|---|---|---|
+| one route for each rule, or one for all | one, since the hold and the owners' offers are for a destination | separate routes could each change once a minute |
+| a first packet | held while the control thread searches, in the same turn | a tree for each rule, kept in advance, costs a search for every rule at every change of the map, and still lacks the tunnels to a group's leaves |
+| stale link numbers | the header names the nodes ahead, so a path is used at once | probing each path first costs a round trip, and leaves a gap while a notice is lost |
+| the planner | each flow's search runs on its rule's graph, built when first asked for | a filter in each search gets the bound on last resorts wrong, and must be repeated for copies, tests and dark paths |
+
+## What went wrong on the way
+
+- A home took its costs from the map, its probe brought a worse report, and the same path was dropped and adopted again without end, in one instant. Steps now take the reported costs, and a rule searches at most every 10 ms.
+- A hole that only a report had shown was adopted again, and then endured for good: 88 s dark in one of 450 seeds.
+- Just after a start the map lacks tunnels, so first packets were dropped as forbidden. They now wait for up to 1.5 s while the map grows.
+- The simulator counted dropped packets as sent, so the vector's path seemed dark every 4 s. That was over half of the first search's failures.
+- Only `tidewell-faults` showed two flaps. When a time's home became a detour, its flows on the vector followed unasked. And a home that failed with no flow on it was replaced by a change that nothing excused.
+
+## Figures
+
+All are of a development build on a busy machine, one run each.
+
+| what | result |
+|---|---|
+| no rules: six scenarios, and 40 seeds each of `peak`, `leaves` and `protected` | the same reports as 3171795c, byte for byte |
+| family `rules`, seeds 1000 to 1599, before the mends of the hole and the two flaps | no packet out of bounds. 20 of the 450 seeds outside `peak` break a verdict, two of them `rules`; so do 53 of the 150 of `peak`, where about a third do without rules |
+| real daemons, five backups on a line of 10 Mbit/s | the metered line beside it carries 2 kbit/s |
+| real daemons, encrypted, 16 Mbit/s of UDP and a backup on that line | loss ends within a second. The metered line carries 8.3 Mbit/s, and nothing 37 s after the overload |
+| real daemons, a bound flow's relay is killed or its tunnel cut | dark for at most 0.27 s |
+| `tidewell-faults` with a tenth of rules, seeds 901 and 902, before the two flaps were mended | no packet out of bounds, outages of at most 1.0 s, and 3 and 4 flaps among 40,000 flows. All other verdicts kept |
+
+## The judge and found tunnels
+
+The judge's changes for found tunnels (9b474a10) were read again. Without `possible` every tunnel is open from the start and there are no openings, so each changed function reduces to what it was, and no verdict can differ.
