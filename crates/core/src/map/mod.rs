@@ -216,6 +216,7 @@ impl Map {
     }
 
     /// Whether the list that should have the step is known, and does not have it. This is newer than any [`Graph`].
+    /// The first step of a path is not to be asked about: it is our own, and our list is empty behind the restart gate.
     pub fn lacks(&self, step: &Step) -> bool {
         let (Tunnel { owner, link }, to) = (step.tunnel, step.to);
         let has = |list: &[Adjacency], to| list.iter().any(|it| (it.link, it.to) == (link, to));
@@ -260,6 +261,9 @@ impl Map {
 
     /// The map laid out for searching, as it was at most `staleness` ago. Rebuilding it takes a look at every tunnel.
     pub fn graph(&mut self, now: Time, vector: &Vector, staleness: Span) -> Arc<Graph> {
+        // Our own list is empty while the restart gate is closed. Our flows that have rules need paths all the same.
+        let is_unlisted = vector.table.has_rules() && !vector.table.transit && !vector.never_transit;
+        (self.changed, self.reshaped) = (self.changed || is_unlisted, self.reshaped || is_unlisted);
         // In a large network some cost is always being corrected. That has waited far longer at its origin.
         let for_corrections = CORRECTION_GAP * self.origins.len() as u64 / 3;
         let staleness = if self.reshaped { staleness } else { staleness.max(for_corrections) };
@@ -271,10 +275,13 @@ impl Map {
             let me = vector.me();
             let own = self.origins.get(&me).and_then(|it| it.list.as_deref()).unwrap_or_default().iter();
             let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost - surcharge(vector), ..*it }).collect();
+            let own = if is_unlisted { vector.adjacencies().collect() } else { own };
             self.members_changed = vector.knows_groups();
             let lists = self.origins.iter().filter(|it| !it.1.is_member).filter_map(|(&id, origin)| {
                 Some((id, if id == me { &own } else { origin.list.as_deref()? }))
             });
+            let lists =
+                lists.chain((is_unlisted && !self.origins.contains_key(&me)).then_some((me, &own[..])));
             let traits = self.annexes.iter().flat_map(|(&owner, annex)| {
                 annex.traits.iter().map(move |&(link, traits)| (Tunnel { owner, link }, traits))
             });

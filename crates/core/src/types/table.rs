@@ -346,6 +346,10 @@ impl Table {
         }
     }
 
+    pub(crate) fn has_rules(&self) -> bool {
+        !self.rules.is_empty()
+    }
+
     pub fn rule(&self, id: RuleId) -> Option<&Rule> {
         static OVERFLOW: Rule = Rule { metered: Metered::Overflow, nodes: None, barred: None };
         static FAILURE: Rule = Rule { metered: Metered::Failure, nodes: None, barred: None };

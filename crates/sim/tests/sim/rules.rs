@@ -379,3 +379,14 @@ fn a_flow_stays_on_the_vector_when_another_of_its_rule_has_found_a_better_path()
     assert_eq!([0, 1].map(|flow| run.delay_ms(flow, 48.0)), [Some(12), Some(20)]);
     assert!(run.delivered_share(1, 4.0..50.0) > 0.999, "{}", run.report);
 }
+
+#[test]
+fn an_ingress_that_waits_for_a_silent_neighbour_before_it_relays_finds_paths_for_its_own_bound_flows() {
+    let events = json!([
+        {"at_s": 5, "do": "cut", "a": "eu-a", "b": "eu-2"},
+        {"at_s": 10, "do": "kill", "node": "eu-a"},
+        {"at_s": 11, "do": "start", "node": "eu-a"},
+    ]);
+    let run = Run::new(20, json!(europe()), json!([european("eu-a", "eu-b", 1.0)]), events);
+    assert!(run.report.rejoin_s.max < 1.5 && run.delivered_share(0, 13.0..20.0) > 0.999, "{}", run.report);
+}

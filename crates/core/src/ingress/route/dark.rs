@@ -208,8 +208,13 @@ impl Route {
                     || hop.cost > FAILED
                     || !graph.rule.allows_all(&[Step { cost: hop.cost, ..*step }])
             };
-            !graph.rule.follows_vector()
-                && (cx.map.lacks(step) || reports.get(step.tunnel).is_some_and(differs))
+            let is_gone = || match step.tunnel.owner == node.me() {
+                true => {
+                    node.vector.table.open_port(step.tunnel.link).is_none_or(|it| it.neighbour != step.to)
+                }
+                false => cx.map.lacks(step),
+            };
+            !graph.rule.follows_vector() && (is_gone() || reports.get(step.tunnel).is_some_and(differs))
         };
         let cost = |step: &Step| match reports.get(step.tunnel) {
             _ if is_outdated(step) => Metric::INFINITE,

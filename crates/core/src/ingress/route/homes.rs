@@ -115,7 +115,7 @@ impl Route {
     /// Whether the map says that a tunnel of the path is gone. Its owner reports that sooner, but the report may be lost
     /// in the same failure, and no relay can lead a bound packet round it.
     fn is_gone(&self, map: &Map, id: PathId, path: &Path) -> bool {
-        !self.absence.paths.contains(&id) && path.steps.iter().any(|step| map.lacks(step))
+        !self.absence.paths.contains(&id) && path.steps.iter().skip(1).any(|step| map.lacks(step))
     }
 
     pub fn has_gone_path(&self, map: &Map) -> bool {
