@@ -37,6 +37,18 @@ Seeds 20000 to 20299, with each rule behind a switch:
 The last was left out. It takes new flows that begin within 1.6 s of a change for part of it, and would leave them in an overflow for a minute.
 The exact account was my first guess. It failed because short calls that are released end elsewhere a second later, and still counted as added.
 
+With all the changes of this page and of [the relapses](relapses.md), these many seeds broke a verdict. Version 0.4.1 has no `peak`, so c3a92596 stands for it there.
+
+| family, seeds | flapping: 0.4.1; now | Repair | stuck |
+|---|---|---|---|
+| `peak`, 20000 to 20599, used for tuning | 57; 27 | 31; 19 | 147; 153 |
+| `peak`, 31000 to 31299, fresh | 23; 15 | 16; 12 | 64; 70 |
+| `hosts`, 30000 to 30599 | 16; 21 | 0; 0 | 52; 44 |
+| `hosts`, 31000 to 31599, fresh | 17; 12 | 1; 1 | 52; 45 |
+
+Half of the flaps in `hosts` follow a silence of 0.2 s or more that suspends a sound tunnel, and the return from it. Not returning would leave flows on a long path for a minute after each real blip, so that stays.
+Most of what still breaks Repair in `peak` is a relay that damages packets, which each route must find for itself.
+
 **What it costs.** A held route loses for 0.7 s longer before it may leave. Steady low flows can lose to a surge of games from another node until their hold ends.
 
 ## Three other changes to the promises
