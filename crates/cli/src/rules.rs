@@ -24,10 +24,14 @@ pub type Announcers = BTreeMap<IpNet, BTreeSet<u16>>;
 pub type Cut = (String, u16, IpNet);
 
 pub fn announcers(status: &Status, routes: &[Route]) -> Announcers {
-    let others = routes.iter().filter(|it| !it.next_hops.is_empty()).map(|it| (it.id, &it.prefixes));
+    // Other nodes may accept the public prefixes that this one refuses, as an exit refuses those of other exits.
+    let is_public = |it: &&IpNet| !neap_packet::PRIVATE.iter().any(|private| private.contains(*it));
+    let others = routes.iter().filter(|it| !it.next_hops.is_empty()).flat_map(|route| {
+        route.prefixes.iter().chain(route.refused.iter().filter(is_public)).map(|it| (route.id, it))
+    });
     let mut all = Announcers::new();
-    for (node, prefixes) in others.chain([(status.id, &status.prefixes)]) {
-        prefixes.iter().for_each(|&prefix| _ = all.entry(prefix).or_default().insert(node));
+    for (node, &prefix) in others.chain(status.prefixes.iter().map(|it| (status.id, it))) {
+        all.entry(prefix).or_default().insert(node);
     }
     all
 }
