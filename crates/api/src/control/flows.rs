@@ -79,7 +79,7 @@ pub struct Flow {
     pub node: Named,
     /// Zero if it has just paused.
     pub rate_mbit: f64,
-    /// The peer that it leaves by, unless there is no route.
+    /// The peer that it leaves by, unless there is no route, or its rule allows none.
     pub tunnel: Option<String>,
     /// The nodes after this one, if it is on a detour.
     pub detour: Option<Vec<String>>,

@@ -59,7 +59,7 @@ pub struct HostReading {
     /// The packets of any traffic that the host dropped, as when it could not keep up, or refused their source.
     #[serde(skip_serializing_if = "is_default")]
     pub dropped: u64,
-    /// Those of them that it refused for their addresses, which is no fault of the host's.
+    /// Those of them that it refused for their addresses or their rules about paths, which is no fault of the host's.
     #[serde(skip_serializing_if = "is_default")]
     pub refused: u64,
     /// The sources and destinations of all of those, unless they are too many or not known.

@@ -54,7 +54,7 @@ fn own_flows(flows: &Heaviest<Flow>) -> String {
             or_dash(Some(flow.class.clone())),
             flow.priority.to_string(),
             flow.tunnel.clone().unwrap_or("unreachable".into()),
-            text::path(flow.detour.as_deref().unwrap_or_default()),
+            or_dash(flow.tunnel.as_ref().map(|_| text::path(flow.detour.as_deref().unwrap_or_default()))),
             if any_has_tenant { or_dash(flow.tenant.clone()) } else { String::new() },
         ]
     };

@@ -253,7 +253,10 @@ fn event(event: &Event, dest: &str) -> String {
             let troubles = [
                 (it.is_slow(), format!("packets waited up to {wait} for a processor")),
                 (failed > 0, format!("packets dropped: {failed} or more")),
-                (it.refused > 0, format!("packets refused for their addresses: {}{example}", it.refused)),
+                (
+                    it.refused > 0,
+                    format!("packets refused for their addresses or rules: {}{example}", it.refused),
+                ),
                 (it.drained, "drained".into()),
             ];
             within(lasted_s, troubles)

@@ -368,7 +368,8 @@ pub fn why(why: &Explanation) -> String {
             &format!("\nThe route is on hold: for {} only a failure moves it.", age(why.held_for_s.ceil()));
     }
     let mut parts = vec![opening];
-    parts.extend(why.flows.as_ref().map(flows::asked_about));
+    let is_dropped = why.rule.as_ref().is_some_and(|it| it.obstacle.is_some());
+    parts.extend(why.flows.as_ref().filter(|it| it.count > 0 || !is_dropped).map(flows::asked_about));
     parts.extend(repair::by_route(&why.repairs));
     if !why.alternatives.is_empty() {
         let row = |it: &Alternative| {

@@ -366,7 +366,7 @@ fn the_far_end_refuses_the_games_source() {
     world.run(1, "ip address add 192.0.2.77/32 dev lo");
     let _refused = world.spawn(1, &format!("exec ping -q -i 0.02 -I 192.0.2.77 {SERVER}"));
     let is_told = |it: &Event| matches!(it, Event::HostReading { reading, .. } if reading.refused >= 20);
-    game.blames((4, None), None, "refused for their addresses: ", is_told);
+    game.blames((4, None), None, "refused for their addresses or rules: ", is_told);
     let other = world.neap(1, "history fd00:9::4");
     assert!(!other.contains("refused for") && !other.contains("packets dropped"), "{other}");
 }

@@ -31,7 +31,8 @@ pub struct Placed {
     pub dest: NodeId,
     pub rate: Rate,
     pub path: PathId,
-    link: Option<LinkId>,
+    /// Without one it has no route, or its rule allows none.
+    pub link: Option<LinkId>,
 }
 
 fn address_and_port(text: &str) -> Option<(IpAddr, Option<u16>)> {
@@ -191,7 +192,8 @@ impl View<'_> {
         let place = |(flow, headers, class): (neap_core::Flow, _, _)| {
             let detour = self.detours_of(flow.dest, flow.rule).map(|it| it.path_of(flow.id, flow.path));
             let (path, links) = detour.unwrap_or((PathId::VECTOR, &[]));
-            let link = links.first().copied().or(table.next_hop(flow.dest));
+            let is_bound = table.rule(flow.rule).is_some_and(|it| it.is_bound());
+            let link = links.first().copied().or(table.next_hop(flow.dest).filter(|_| !is_bound));
             Placed { headers, class, dest: flow.dest, rate: flow.rate, path, link }
         };
         self.cx.plane.traffic.remembered_flows(now, wanted).into_iter().map(place).collect()

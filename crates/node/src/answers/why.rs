@@ -265,9 +265,9 @@ impl View<'_> {
             .map_or(Some(RuleId::OVERFLOW), |it| self.rules.id(it.terms))
             .and_then(|it| self.detours_of(dest, it));
         let is_bound = ruled.is_some_and(|it| it.terms.are_binding());
-        let taken: Option<Vec<_>> = picked
-            .as_ref()
-            .map(|flows| flows.iter().filter(|it| it.dest == dest).map(|it| it.path).collect());
+        let taken: Option<Vec<_>> = picked.as_ref().map(|flows| {
+            flows.iter().filter(|it| it.dest == dest && it.link.is_some()).map(|it| it.path).collect()
+        });
         let is_asked_for = |id: PathId| match taken.as_deref() {
             None => !is_bound || allowed.is_some_and(|it| it.paths.iter().any(|path| path.0 == id)),
             Some([]) => {

@@ -83,10 +83,11 @@ fn harmful_drops(totals: &DataCounters) -> [u64; 2] {
         copy_drops: _,
         // Stray packets and traceroutes end so all the time. If real traffic does, its ingress notes the loss.
         no_route_drops: _,
-        rule_drops: _,
         ttl_drops: _,
         unopened_drops: _,
         link_local_drops: _,
+        // Those of the host's own packets are counted apart. A relay's mean that a tunnel has failed, which is told anyway.
+        rule_drops: _,
         // If these were a peer's data, the reading of its tunnel has them as lost.
         congestion_drops: _,
         malformed_drops: _,
@@ -197,6 +198,7 @@ impl Gauges {
     fn read_host(&mut self, seen: Observed<'_>, carries_traffic: bool, is_drained: bool) -> HostReading {
         let totals = seen.plane.totals.read();
         let [refused, failed] = harmful_drops(&totals);
+        let refused = refused + seen.plane.traffic.rule_totals.dropped_packets();
         let drops = [refused, self.seal_drops, failed + seen.plane.socket_drops()];
         let before = std::mem::replace(&mut self.drops, drops);
         let [refused, sealed, mut dropped] = [0, 1, 2].map(|at| drops[at].saturating_sub(before[at]));

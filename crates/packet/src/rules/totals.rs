@@ -54,6 +54,11 @@ impl RuleTotals {
         droppings.clone()
     }
 
+    /// How many of the host's packets their rules have dropped.
+    pub fn dropped_packets(&self) -> u64 {
+        self.counts.lock().values().map(|it| it.dropped_packets).sum()
+    }
+
     /// By the names of the class and of the tenant, if there is one. Tenants that are gone are left out.
     pub fn read(
         &self,

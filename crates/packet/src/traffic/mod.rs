@@ -598,6 +598,7 @@ impl Recorder {
     /// Counts a packet of the host's that is dropped because of its rule.
     pub(crate) fn count_disallowed(&mut self, now: Time, dest: Option<NodeId>, packet: &IpPacket<'_>) {
         if let Some((tenancy, class)) = self.identify(packet) {
+            self.note_refusal(packet);
             self.rule_tally.of(class, tenancy).dropped_packets += 1;
             let (terms, ends) =
                 (self.terms(packet, (tenancy, class)), [packet.source(), packet.destination()]);

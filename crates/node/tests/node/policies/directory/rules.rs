@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use neap_api::control::history::Event;
 use neap_api::control::{Answer, Explanation, Request, flows, metrics};
 use neap_cli::check::Verdict;
 use neap_core::Span;
@@ -294,6 +295,26 @@ fn neither_end_may_be_outside_and_between_two_tenants_both_rules_hold() {
 }
 
 #[test]
+fn a_running_flow_that_loses_its_last_allowed_path_is_shown_on_no_other_and_is_a_trouble_in_the_history() {
+    let mut it = Ruled::new(&WAYS, false).start(&ways());
+    let stream = it.stream(Kind::AcmeBackup, 1, 4);
+    it.fleet.network.lost(&[stream]);
+    it.cut((2, 3));
+    it.run_for(Span::secs(3));
+    let why = it.why(1, "10.1.4.1", Some("10.1.1.1"));
+    let tunnels = Vec::from_iter(why.flows.unwrap().listed.into_iter().map(|it| it.tunnel));
+    assert_eq!((tunnels, why.paths.len()), (vec![None], 0));
+
+    it.fleet.network[1].troubles.clear();
+    it.run_for(Span::secs(2));
+    let ends = [["10.1.1.1", "10.1.4.1"].map(|it| it.parse().unwrap())].into();
+    let troubles = &it.fleet.network[1].troubles;
+    let Some(Event::HostReading { reading, .. }) = troubles.last() else { panic!("{troubles:?}") };
+    assert_eq!(reading.refused_flows, Some(ends));
+    assert!((95..=105).contains(&reading.refused), "{reading:?}");
+}
+
+#[test]
 fn an_expired_packet_is_answered_along_its_own_trail() {
     for is_sealed in [false, true] {
         let tunnels = [(1, 2, 10), (2, 3, 10), (3, 4, 10), (4, 6, 10), (1, 5, 1), (4, 5, 1), (3, 5, 1)];
@@ -349,6 +370,8 @@ fn a_relay_that_has_given_its_links_other_numbers_sends_no_bound_packet_astray()
     let first = it.fleet.network[stream].sent.len();
     it.run_for(Span::secs(2));
     assert_eq!(it.fleet.network[stream].arrived.range(first..first + 100).count(), 100);
+    it.run_for(Span::secs(3));
+    assert_eq!(it.delivered(stream), 1.0, "they are still late");
 }
 
 #[test]
@@ -405,6 +428,21 @@ fn a_drain_is_unsafe_if_a_rule_allows_no_way_round() {
 }
 
 #[test]
+fn the_only_allowed_exit_is_missed_also_by_nodes_that_accept_no_exit() {
+    let mut it = Ruled::new(&WAYS, false);
+    it.networks = [(4, "0.0.0.0/0"), (5, "0.0.0.0/0")].into();
+    it.rules = RULES.replace("may_reach = ['10.2.0.0/16']", "may_reach = ['0.0.0.0/0']");
+    let mut it = it.start(&ways());
+    let (verdict, words) = it.fleet.network.verdict(4, "drain --check");
+    assert_eq!(verdict, Verdict::Unsafe, "{words}");
+    assert!(words.contains("no other allowed way that is undrained from node1 to 0.0.0.0/0"), "{words}");
+
+    it.edit(&Places { eu: [1, 2, 3].into(), ..ways() });
+    let words = it.fleet.apply_on(1, "--check").hazards.join("\n");
+    assert!(words.contains("tenant `acme` would have no allowed path from node1 to 0.0.0.0/0"), "{words}");
+}
+
+#[test]
 fn a_policy_is_unsafe_if_its_rules_would_drop_traffic() {
     let everywhere = Places { eu: [1, 2, 3, 4, 5].into(), ..ways() };
     let mut it = Ruled::new(&WAYS, false).start(&everywhere);
@@ -440,6 +478,8 @@ fn files_alone_give_rules_and_one_ends_word_meters_a_tunnel_and_the_map_shows_it
     network.start_all();
     let streams = [(Kind::Backup, 1, 5), (Kind::Backup, 4, 1), (Kind::Acme, 4, 1)];
     let streams = streams.map(|(kind, from, to)| it.stream(kind, from, to));
+    // The first packets wait for the map, and none of them may be lost.
+    it.run_for(Span::secs(1));
     assert_eq!(it.fleet.network.lost(&streams), 0);
     let Answer::Map(findings) = it.fleet.network.ask(3, Request::Map { local: false, flows: false }) else {
         panic!()
