@@ -29,6 +29,7 @@ Nearly all traffic is `overflow`, and must be repaired within 2 s at no extra co
 - Just after a start the map lacks tunnels, so first packets were dropped as forbidden. They now wait for up to 1.5 s while the map grows.
 - The simulator counted dropped packets as sent, so the vector's path seemed dark every 4 s. That was over half of the first search's failures.
 - Only `tidewell-faults` showed two flaps. When a time's home became a detour, its flows on the vector followed unasked. And a home that failed with no flow on it was replaced by a change that nothing excused.
+- Bug 1555: a node lists no tunnels behind its restart gate, and searched its own map by that list. After a crash beside a silent peer its bound flows waited 3 s longer than others. A node with rules now lays out its own tunnels without the list.
 
 ## Figures
 
@@ -41,7 +42,8 @@ All are of a development build on a busy machine, one run each.
 | real daemons, five backups on a line of 10 Mbit/s | the metered line beside it carries 2 kbit/s |
 | real daemons, encrypted, 16 Mbit/s of UDP and a backup on that line | loss ends within a second. The metered line carries 8.3 Mbit/s, and nothing 37 s after the overload |
 | real daemons, a bound flow's relay is killed or its tunnel cut | dark for at most 0.27 s |
-| `tidewell-faults` with a tenth of rules, seeds 901 and 902, before the two flaps were mended | no packet out of bounds, outages of at most 1.0 s, and 3 and 4 flaps among 40,000 flows. All other verdicts kept |
+| `tidewell-faults` with a tenth of rules, seeds 901 to 903, before the two flaps were mended | no packet out of bounds, and outages of at most 1.0 s. They have 3, 4 and 9 flaps among 40,000 flows, and 903 has two stuck flows. Those two, and at least two of the flaps, are on routes without a rule |
+| the first 80 s of 901 and 902, after that | no verdict breaks, where there had been four flaps. The whole runs were not repeated |
 
 ## The judge and found tunnels
 
