@@ -88,6 +88,9 @@ pub struct Row {
     pub timed_packets: u64,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
+    /// The 99th percentile if the packets whose delay is not known were the slowest. It is missing if they are over 1%.
+    #[serde(default)]
+    pub most_p99_ms: Option<f64>,
     pub worst_ms: Option<f64>,
     /// No clock proves a one-way delay, so these are estimates: they take the path's least round trip to be as long both
     /// ways. If it is not, they are out by at most this much.

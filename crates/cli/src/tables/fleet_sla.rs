@@ -12,7 +12,7 @@ use crate::check::list;
 
 const MOST_LISTED: usize = 20;
 /// The fields of a row in JSON that are also the columns of the CSV, after the span.
-const COLUMNS: [&str; 22] = [
+const COLUMNS: [&str; 23] = [
     "from_site",
     "site",
     "tenant",
@@ -26,6 +26,7 @@ const COLUMNS: [&str; 22] = [
     "loss_before_repair",
     "p50_ms",
     "p99_ms",
+    "most_p99_ms",
     "worst_ms",
     "estimated_within_ms",
     "longest_gap_ms",

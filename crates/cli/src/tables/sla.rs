@@ -26,6 +26,15 @@ fn loss(row: &Row, share: Option<f64>, lost: u64) -> String {
     or_dash(share.map(|it| percent(it) + "%").or_else(|| (row.packets > 0).then(bounds)))
 }
 
+/// The packets that a restart leaves unknown include those that waited for it, so they may well be the slowest.
+fn p99(row: &Row) -> String {
+    match (row.p99_ms, row.most_p99_ms) {
+        (Some(least), Some(most)) if most > 1.1 * least => format!("~{least:.2}-{most:.2} ms"),
+        (Some(_), None) => estimate(row.p99_ms) + "*",
+        _ => estimate(row.p99_ms),
+    }
+}
+
 fn gap(row: &Row) -> String {
     let ends = [row.measured_gap_ms, row.most_gap_ms.unwrap_or(row.measured_gap_ms)];
     let bounds = || range(ends.map(|ms| format!("{ms:.0}")), " ms", row.most_gap_ms.is_some());
@@ -45,7 +54,7 @@ pub(super) fn figures<'a>(rows: impl Iterator<Item = (Option<&'a str>, &'a Row)>
         let figures = [
             row.packets.to_string(),
             estimate(row.p50_ms),
-            estimate(row.p99_ms),
+            p99(row),
             estimate(row.worst_ms),
             loss(row, row.loss_before_repair, row.lost_before_repair),
             loss(row, row.loss, row.lost),
@@ -67,7 +76,9 @@ pub(super) fn footnotes<'a>(mut rows: impl Iterator<Item = &'a Row> + Clone) -> 
             "~ An estimate, which takes the empty path to be as long one way as the other.",
         ),
         (
-            rows.any(|it| it.packets > 0 && is_partial(it)),
+            rows.any(|it| {
+                it.packets > 0 && is_partial(it) || it.p99_ms.is_some() && it.most_p99_ms.is_none()
+            }),
             "* Only of what was counted. The lacking minutes may have been much worse.",
         ),
     ];

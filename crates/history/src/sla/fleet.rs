@@ -80,6 +80,7 @@ fn only_measured(row: Row) -> Row {
         most_loss: None,
         p50_ms: None,
         p99_ms: None,
+        most_p99_ms: None,
         longest_gap_ms: None,
         most_gap_ms: None,
         ..row

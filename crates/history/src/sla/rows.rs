@@ -57,6 +57,8 @@ impl Doubts {
         let (millis, timed_packets) = (|micros: u64| micros as f64 / 1e3, figures.delays.packets());
         let quantile = |share| figures.delays.quantile(share).map(|it| millis(it.0.min(figures.worst_us)));
         let (uncounted_minutes, counted) = (self.uncounted.count(), packets + unknown_packets);
+        let delivered_at_most = counted - lost + uncounted_minutes * figures.busiest_minute;
+        let share_of_timed = 0.99 * delivered_at_most as f64 / timed_packets as f64;
         // No loss is given that may be out by over a tenth of itself, and by over 0.01% of all packets.
         let doubtful = unknown_packets + uncounted_minutes * figures.busiest_minute;
         let is_close = doubtful <= (lost / 10).max(packets / 10_000);
@@ -83,6 +85,7 @@ impl Doubts {
             timed_packets,
             p50_ms: quantile(0.5),
             p99_ms: quantile(0.99),
+            most_p99_ms: Some(share_of_timed).filter(|&it| it <= 1.0).and_then(quantile),
             worst_ms: (timed_packets > 0).then(|| millis(figures.worst_us)),
             estimated_within_ms: quantile(0.5),
             skewed_packets,

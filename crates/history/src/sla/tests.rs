@@ -334,3 +334,15 @@ fn a_member_that_falls_silent_while_it_sends_leaves_a_doubt_and_one_that_leaves_
         assert_eq!(in_copies(&gateway, 0..10), (307, !is_leaving));
     }
 }
+
+#[test]
+fn packets_of_unknown_delay_may_have_been_the_slowest() {
+    let p99 = |unknown_packets| {
+        let (store, mut all) = (Store::new(None), Figures { unknown_packets, ..figures(9950, 10) });
+        all.merge(&figures(50, 80));
+        store.note(update(0, [("lon".into(), "games".into(), all)]));
+        let row = ask(&store, 0..1).rows.remove(0);
+        [row.p99_ms, row.most_p99_ms].map(|it| it.map(|ms| (ms / 10.0).round() as u8))
+    };
+    assert_eq!([0, 70, 110].map(p99), [[Some(1), Some(1)], [Some(1), Some(8)], [Some(1), None]]);
+}
