@@ -53,7 +53,7 @@ pub struct Node {
     pub rules: Option<u32>,
     pub host_delay_ms: f64,
     pub metric_ms: Option<f64>,
-    /// Of its program. It is missing if the node did not answer, or runs 0.4.1, which does not tell.
+    /// Of its program. It is missing if the node did not answer, or if it or a relay on the way runs 0.4.1.
     #[serde(default)]
     pub version: Option<String>,
     /// As in its status. This and the rest are missing if it did not answer.

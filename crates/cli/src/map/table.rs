@@ -31,6 +31,8 @@ pub(super) fn node_row(node: &Node) -> [String; 8] {
         (node.tenants_differ, if node.tenants.is_some() { "other tenants" } else { "no tenants known" }),
         (node.policy.as_ref().is_some_and(|it| it.version > 0 && !it.stored), "policy not stored"),
     ];
+    // A relay of 0.4.1 takes the version out of an answer, but passes on a record that says that its node keeps rules.
+    let untold = node.rules.map(|_| "after 0.4.1").or(node.config_version.as_ref().map(|_| "0.4.1"));
     let config = or_dash(node.config_version.clone());
     let policy = or_dash(node.policy.as_ref().map(|it| it.version.to_string()));
     [
@@ -38,7 +40,7 @@ pub(super) fn node_row(node: &Node) -> [String; 8] {
         node.id.to_string(),
         node.site.clone(),
         millis(node.metric_ms),
-        or_dash(node.version.clone().or(node.config_version.as_ref().map(|_| "0.4.1".into()))),
+        or_dash(node.version.clone().or(untold.map(Into::into))),
         config,
         policy,
         words(notes),
