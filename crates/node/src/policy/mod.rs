@@ -66,6 +66,8 @@ pub struct Policies {
     started_without: bool,
     neighbours: BTreeMap<LinkId, Neighbour>,
     catch_up: Option<CatchUp>,
+    /// No epoch has begun since the start.
+    is_apart: bool,
     /// When any peer was last heard, and when one was first heard after the node had last been cut off.
     last_heard: Time,
     rejoined: Time,
@@ -121,6 +123,7 @@ impl Policies {
                 true => CatchUp::after_outage(BTreeSet::new()),
                 false => CatchUp::new(now, own.digest, handover),
             }),
+            is_apart: true,
             last_heard: now,
             rejoined: Time(0),
             up_at_stop: BTreeSet::new(),
@@ -357,7 +360,15 @@ impl Policies {
 
     fn obstacle(&self, neighbour: &Neighbour) -> Option<PeerState> {
         let obstacle = neighbour.obstacle(self.config.policy.as_deref(), self.own?);
-        obstacle.or(self.catch_up.as_ref().map(|_| PeerState::CatchingUp))
+        // A neighbour that started from an old disk too may have caught up only after it had answered.
+        let is_behind = self.is_apart && self.awaits_policy_of(neighbour);
+        obstacle.or((self.catch_up.is_some() || is_behind).then_some(PeerState::CatchingUp))
+    }
+
+    fn awaits_policy_of(&self, neighbour: &Neighbour) -> bool {
+        let is_newer =
+            self.own.is_some_and(|own| neighbour.newer(self.config.policy.as_deref(), own).is_some());
+        is_newer && neighbour.failures() < FAILURES_AWAITED
     }
 
     /// Looks at a control packet. Says whether it may go on to the core.
@@ -372,6 +383,7 @@ impl Policies {
         let (Some(own), Envelope { link, serial, arrival, .. }) = (self.own, envelope) else {
             return PolicyFrame::decode(datagram).is_none();
         };
+        self.is_apart &= !cx.is_up(link);
         self.note_contact(cx, now, peers, link);
         self.neighbours.entry(link).or_insert_with(|| Neighbour::new(serial)).silent_since = now;
         // What has waited in the socket of a frozen process does not tell what its sender holds now.
@@ -590,12 +602,8 @@ impl Policies {
 
     /// Ends the wait after a start when that is due, and hands the core the greetings that nothing holds back any more.
     fn admit(&mut self, cx: &mut Context, now: Time, peers: &Peers, own: PolicySummary) {
-        let policy = self.config.policy.as_deref();
         if let Some(catch_up) = &self.catch_up {
-            let is_offered = self
-                .neighbours
-                .values()
-                .any(|it| it.failures() < FAILURES_AWAITED && it.newer(policy, own).is_some());
+            let is_offered = self.neighbours.values().any(|it| self.awaits_policy_of(it));
             if !catch_up.is_over(now, self.silent(peers), is_offered) {
                 self.next_review = self.next_review.min(catch_up.deadline(now));
                 return;
@@ -608,12 +616,11 @@ impl Policies {
             }
             self.catch_up = None;
         }
-        for (&link, neighbour) in
-            self.neighbours.iter_mut().filter(|(_, it)| it.obstacle(policy, own).is_none())
-        {
-            if let Some((arrival, greeting)) =
-                neighbour.withheld.take().filter(|it| now - it.0.at < GREETING_LIFE)
-            {
+        let admitted =
+            self.neighbours.iter().filter(|(_, it)| it.withheld.is_some() && self.obstacle(it).is_none());
+        for link in Vec::from_iter(admitted.map(|it| *it.0)) {
+            let withheld = self.neighbours.get_mut(&link).and_then(|it| it.withheld.take());
+            if let Some((arrival, greeting)) = withheld.filter(|it| now - it.0.at < GREETING_LIFE) {
                 cx.router.receive(now, link, arrival, &greeting);
             }
         }

@@ -12,6 +12,7 @@ use neap_api::control::history::Event;
 use neap_api::control::{Answer, Explanation, Request, flows, metrics};
 use neap_cli::check::Verdict;
 use neap_core::Span;
+use neap_core::wire::PolicyFrame;
 use neap_io::memory::Datagram;
 use neap_packet::{contents, pieces};
 
@@ -411,6 +412,39 @@ fn while_a_policy_spreads_no_packet_gets_its_tags_from_one_version_and_its_meter
     }
     it.run_for(Span::secs(5));
     assert!(streams.iter().all(|&stream| it.fleet.network[stream].arrived.is_empty()));
+}
+
+#[test]
+fn a_node_whose_only_neighbour_starts_from_an_old_disk_too_sends_nothing_by_the_old_rule() {
+    for delay_ms in [1, 5, 40] {
+        let [old, new] = [&[1, 2, 3][..], &[1, 2]].map(|eu| Places {
+            eu: eu.iter().copied().collect(),
+            metered: [].into(),
+            ..ways()
+        });
+        let mut it = Ruled::new(&[(1, 2, delay_ms), (2, 3, 5)], false);
+        let rules = std::mem::replace(&mut it.rules, RULES.replace("within =", "# within ="));
+        let mut it = it.start(&old);
+        let disk = it.fleet.network[1].disk.policy.clone();
+        it.rules = rules;
+        assert!(it.apply(&new));
+        for node in [1, 2] {
+            it.fleet.network.crash(node);
+            it.fleet.network[node].disk.policy.clone_from(&disk);
+        }
+        // The new policy's first pieces are lost, so that routes would come sooner.
+        let mut spoilt = 0;
+        it.fleet.network.wire(2, 1).alter(move |datagram| {
+            if matches!(PolicyFrame::decode(&datagram.bytes), Some(PolicyFrame::Piece { .. })) && spoilt < 3 {
+                spoilt += 1;
+                datagram.bytes.truncate(1);
+            }
+        });
+        let stream = it.stream(Kind::Acme, 1, 3);
+        [1, 2].into_iter().for_each(|node| it.fleet.network.start(node));
+        it.run_for(Span::secs(10));
+        assert!(it.fleet.network[stream].arrived.is_empty() && it.fleet.network.status(1).reachable == 2);
+    }
 }
 
 #[test]
