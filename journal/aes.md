@@ -29,7 +29,7 @@ WireGuard's. Like the library, we do not wipe keys that are dropped.
    secret by its tag. The header is authenticated, and the index is also in the salt.
 3. **Directions.** The offerer only seals and the answerer only opens, so a reflected message finds no key.
 4. **Who agreed.** Offers and answers count only from a main tunnel, and the secret is filed under that tunnel's peer key. Filing it under
-   the key in use would repeat [bug 61](bug-61-rotation-kills-lanes.md) during a rotation. Lanes now go by the same rule.
+   the key in use would repeat [bug 61](bugs/bug-61-rotation-kills-lanes.md) during a rotation. Lanes now go by the same rule.
 5. **Limits.** RFC 9001, 6.6 allows 2^23 packets of up to 64 KiB for a key, and 2^52 forgeries for all keys of a connection. By
    draft-irtf-cfrg-aead-limits, q messages of l blocks give an advantage of at most (q l + q + 1)^2 / 2^129. For our 2^22 that is
    2^-71 with 1,500 bytes, and 2^-61 with 64 KiB. v forgeries succeed with at most 2 v (l + 1) / 2^128, or 2^-83 for 2^32 of 64 KiB.

@@ -3,7 +3,7 @@
 ## The problem
 
 Only the sender [remembered a connection's node](anycast-connections.md). When a LAN went over to its other gateway, a game's UDP session went to that gateway's nearest server for good.
-TCP [searched](bug-914-second-gateway-resets-anycast.md): it tried one node after another, read retransmissions as denials, and both gateways withheld resets that seemed to come from wrong guesses.
+TCP [searched](bugs/bug-914-second-gateway-resets-anycast.md): it tried one node after another, read retransmissions as denials, and both gateways withheld resets that seemed to come from wrong guesses.
 The last of five silent nodes took 27 s. The search, the denials and a Bloom filter for the first guess had 290 lines, nine constants, four known issues and four expected failures.
 
 | option | verdict |

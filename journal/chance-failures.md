@@ -101,13 +101,18 @@ Four tests had each failed once. A Claude model ran ten copies at once on four c
 |---|---|---|---|
 | `a_restart_loses_nothing_of_flows_that_need_a_detour` | 0 of 25 | 1 of 53 | see below |
 | `..._whose_own_tunnel_is_the_slower_way` | 3 of 56 | 0 of 27 | the daemon paced a tunnel at about its load, and dropped the rest. We take it that the threads of the delay line were starved, which makes a real queue. Not mended |
-| `..._drained_tunnel_in_either_direction` | 0 of 22 | 0 of 25 | not found; [bug 238](bug-238-restart-uses-drained-tunnel.md) had it |
+| `..._drained_tunnel_in_either_direction` | 0 of 22 | 0 of 25 | not found; [bug 238](bugs/bug-238-restart-uses-drained-tunnel.md) had it |
 | `what_has_waited_for_a_restart_overflows_no_tunnel` | 0 of 23 | 0 of 26 | not found |
 
-Real-time priority for the delay line made things far worse: 19 of 33 runs failed, with daemons that stalled until their sockets overflowed. That was undone, but it showed [bug 255](bug-255-slow-goodbye-records-losses.md), a fault of the daemon that failed the first test.
+Real-time priority for the delay line made things far worse: 19 of 33 runs failed, with daemons that stalled until their sockets overflowed. That was undone, but it showed [bug 255](bugs/bug-255-slow-goodbye-records-losses.md), a fault of the daemon that failed the first test.
 
 That test's other failures were drops in its tunnel's queue of 20 ms. With each train logged, they came with a train, which a busy host makes longer, or with none, which we take for a stall. Both happen without a restart, and the first is a known issue of measuring.
 So the test rested on a fast machine. It and its twin now have a queue of 100 ms, with the same load and no loss allowed; the twin had allowed nine packets. A deep queue would hide a moment without the detour, so they also check that no second stream sends one packet by the full tunnel.
 They then passed 110 of 110 runs, ten at once on busy cores. But a reviewer found them weaker, as they missed a burst of under 100 ms, and the old ones not shown to be wrong, as those drops are Neap's own. So both old tests are back unchanged, and may still fail on busy cores. The new form stands beside them as `a_restart_of_either_end_sends_no_packet_of_a_detour_by_the_full_tunnel`.
 
 Later, beside other people's work in namespaces, `..._whose_own_tunnel_is_the_slower_way` failed 3 of 60 runs in another way. The next daemon's first line came 1.3 to 2.6 s after the last one's goodbye, and the four streams overflowed the device's 2,048 packets. We guess at the kernel's routing lock, but did not trace it.
+
+## A guard that drew traffic for a moment
+`a_new_policy_announces_no_suspended_exit_again` failed once in CI, and in 9 of 150 runs afterwards. Eight copies on one core failed in 25 of 80, which is the quickest way that I know to widen such a race.
+
+I first took it for the test's own race, in which `ip monitor` sees a late deletion. Printing what the monitor saw showed a true fault. A guard that is being lifted waits for the prefixes inside it, in the set of broken blocks. If it was touched again meanwhile, it was taken for such a block, and got a route into the device. A member of that set now keeps the routes that it has.

@@ -44,4 +44,4 @@ the goodbye's effect is still dropped.
 
 A stop also left data unread, which would show as no drop. That is [partly mended](tests-of-known-issues.md#data-unread-at-the-exit-bug-805).
 
-The new daemon's stale drops were later shown in virtual time, and mended with [bug 675](bug-675-long-turns-in-a-restart.md).
+The new daemon's stale drops were later shown in virtual time, and mended with [bug 675](bugs/bug-675-long-turns-in-a-restart.md).

@@ -35,7 +35,7 @@ A later comparison beside d18e2f61, on a far noisier host, is in [the manual](..
 
 ## Joining UDP again
 
-[Bug 63](bug-63-merged-udp.md) ended it, since a firewall takes a frame for one packet. But a write takes over 2 µs and one flow's writes take turns, so nothing else can pass half a million a second.
+[Bug 63](bugs/bug-63-merged-udp.md) ended it, since a firewall takes a frame for one packet. But a write takes over 2 µs and one flow's writes take turns, so nothing else can pass half a million a second.
 
 | option | verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # A site's death should change each route once
 
-Bugs 76 and 211, the routes' half. It replaces part of [bug 7's](bug-7-dead-site-withdrawn-slowly.md) fix.
+Bugs 76 and 211, the routes' half. It replaces part of [bug 7's](bugs/bug-7-dead-site-withdrawn-slowly.md) fix.
 
 ## The problem
 

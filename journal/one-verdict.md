@@ -23,8 +23,8 @@ These were on the list to delete, and stay:
 | room for small packets | 36 of 60 flows are stuck on a line that is limited in packets |
 | the delay of a busy link | a flow stays at 17 ms beside 6, which breaks Locality |
 | the ration | the tests keep a line of 128 kbit/s losing 1.3% for good |
-| hearsay | not tried again: [bug 927](bug-927-stored-capacity-keeps-a-line-idle.md) lost 34% for over a minute, and nothing general replaces it |
-| the second size of padding | deleted at first. On real daemons a game whose size is dropped among large packets was then drawn back in 4 cases of 4, and dark for up to 8.8 s in place of 2.2 ([bug 121](bug-121-small-packets-lost-among-large.md)) |
+| hearsay | not tried again: [bug 927](bugs/bug-927-stored-capacity-keeps-a-line-idle.md) lost 34% for over a minute, and nothing general replaces it |
+| the second size of padding | deleted at first. On real daemons a game whose size is dropped among large packets was then drawn back in 4 cases of 4, and dark for up to 8.8 s in place of 2.2 ([bug 121](bugs/bug-121-small-packets-lost-among-large.md)) |
 | the test of a new, low limit | no promise breaks, but flows are moved from 10 to 80 ms for a minute in 1 draw of 32 |
 
 **A wrong guess.** Two rules that start ramps for TCP passed every simulated test and the search when they were off. On real daemons TCP then got 12.7 of 19.3 Mbit/s after a dip of its line, and 9.7 of 13 on a varying one. They are back, and have a test. So the simulator's silence does not show that a rule is idle.

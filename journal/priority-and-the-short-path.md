@@ -63,5 +63,5 @@ The promise of bounded flapping lets the streams leave, as new flows have added 
 An owner now keeps each busy queue's load by priority for a minute. A rise of 8% in the higher priorities since a route's change excuses that route.
 On real daemons the streams then lost 0.1% over 30 s, and 0.3% where the games came just after the hold and the first move was too small. No game was detoured. That is one run each.
 
-The same record replaces the sum of all routes' growth of [bug 1052](bug-1052-new-crowd-on-held-routes.md). That sum left out load which routing had brought, and the record cannot.
+The same record replaces the sum of all routes' growth of [bug 1052](bugs/bug-1052-new-crowd-on-held-routes.md). That sum left out load which routing had brought, and the record cannot.
 So games that a repair brings onto a full line can move a held route, which the judge may count as a flap. The other choice was a minute of loss.

@@ -1,6 +1,6 @@
 # Relaying in the kernel
 
-**The problem.** Every relayed packet and every hello woke a process. Beside four busy processes on each core, a relay added 3.9 ms at p99 while `neap_host_delay_seconds` read 0 (bug 1171). [A thousand daemons](bug-855-a-thousand-daemons-lose-a-site.md) filled 32 cores before anything happened. [The design](../docs/design/kernel-relay.md) says what was built.
+**The problem.** Every relayed packet and every hello woke a process. Beside four busy processes on each core, a relay added 3.9 ms at p99 while `neap_host_delay_seconds` read 0 (bug 1171). [A thousand daemons](bugs/bug-855-a-thousand-daemons-lose-a-site.md) filled 32 cores before anything happened. [The design](../docs/design/kernel-relay.md) says what was built.
 
 ## What it gains
 

@@ -21,5 +21,5 @@ That family flatters, so `peak` and the tests of crowds decided most cases.
 | an account ignores a stall, and drops a release that is carried out; new routes are watched; growth has baselines and a limit | more routes flap. Of 600 seeds of `peak`, 57 flapped with all five, 75 with only the baselines, and 92 without the baselines, the limit and the release |
 | waiting for a deferred path, giving room back, surveying again, and nine smaller ones | the test of an earlier bug fails |
 
-**One cure in the general mechanism.** On starved hosts a sound detour was dropped because its probes came late, and its flows fell back on a full tunnel. Now the map vouches for an overdue detour while its ingress runs late, as it does [for a probe that is turned back](bug-847-detours-lapse-on-a-full-stream.md).
+**One cure in the general mechanism.** On starved hosts a sound detour was dropped because its probes came late, and its flows fell back on a full tunnel. Now the map vouches for an overdue detour while its ingress runs late, as it does [for a probe that is turned back](bugs/bug-847-detours-lapse-on-a-full-stream.md).
 Letting it vouch always was tried. A detour whose tunnel loses only probes is then never dropped, so nothing would show a failure that the map lacks.

@@ -60,4 +60,4 @@ Each run of like packets takes a shared lock. Tables with one writer would save 
 - Full-size packets have no stamp. If `mtu` is set, that includes TCP's. Their loss is not counted either, as the egress knows neither their block nor their class.
 - A standing asymmetry cannot be seen without synchronised clocks. One that swaps delay between the directions, leaving the round trip as it was, is taken for slip.
 
-Full-size packets, long gaps and two more wrong answers were mended [later](bug-658-659-765-766-sla-too-low.md).
+Full-size packets, long gaps and two more wrong answers were mended [later](bugs/bug-658-659-765-766-sla-too-low.md).

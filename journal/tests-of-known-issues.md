@@ -56,7 +56,7 @@ Each is given by its message, which follows `known issue:` in the code. Those wi
 | measuring | a train overfills a shallow queue\*; a fast spell of a line passes for room\* |
 | an overloaded relay | a host sheds blindly until its senders are paced; each test of a host's limit makes it shed\* |
 | a flooded host | a flooded host suspends sound tunnels. That is the simulator's host, and the cause on real ones is not known |
-| its counters | none: [the kernel keeps no sizes](bug-506-drops-count-datagrams.md) of what it drops |
+| its counters | none: [the kernel keeps no sizes](bugs/bug-506-drops-count-datagrams.md) of what it drops |
 | a restart with 4,000 peers | packets wait for every neighbour's key exchange |
 | with 100,000 prefixes | the directory is built before the first packet. It measures real time, so only `scripts/soak timed` runs it |
 | either after a crash | none: it is the time of key exchanges and the kernel's audit, which virtual time lacks, and no aim has been set for it |

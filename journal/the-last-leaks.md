@@ -31,7 +31,7 @@ The holder knows that a daemon or `neap guard` runs because each keeps its call 
 
 ## A dead branch's lap
 
-[Bug 20](bug-20-dead-branch-circles-at-hub.md) shows that the hub cannot tell a router that has the branch from one that sends it back. Refusing the branch would end the lap, and would leave a reachable network dark behind a dead standby, against Repair. It is in the threat model now.
+[Bug 20](bugs/bug-20-dead-branch-circles-at-hub.md) shows that the hub cannot tell a router that has the branch from one that sends it back. Refusing the branch would end the lap, and would leave a reachable network dark behind a dead standby, against Repair. It is in the threat model now.
 
 ## Listening sockets
 

@@ -35,5 +35,5 @@ With and without the fixes of 816 and 817, the same 22 of the search's first 600
 ## Not fixed
 - **818.** The restart beside overloaded and narrow tunnels loses 2 to 11 packets on about one seed in sixteen, before these fixes and after. It was not traced.
 - **819.** Since every packet has a stamp, a protected packet of full size crosses its first tunnel in two pieces, as its copy already did. Of 2% loss about 0.2% is left, which is its test's limit. That fails on 21 of 36 seeds, and did on none of 45.
-- **820.** `flap-own-overload-taken-for-failure` swings in 19 to 21 of 400 draws, where its test lists 1% and fails from 20. In the three that were traced, a policer that is offered ten times its rate is judged lossy a second time, and the flows leave again. [It was mended later](bug-845-a-lossy-policer.md).
+- **820.** `flap-own-overload-taken-for-failure` swings in 19 to 21 of 400 draws, where its test lists 1% and fails from 20. In the three that were traced, a policer that is offered ten times its rate is judged lossy a second time, and the flows leave again. [It was mended later](bugs/bug-845-a-lossy-policer.md).
 - Two tests of known issues did not show theirs on one seed of 36 each: catching up on a nearly full tunnel, and a lossy tunnel between a leaf's gateways.
