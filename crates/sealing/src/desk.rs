@@ -3,7 +3,7 @@
 //! Each node has a flag for each kind of news. Raising one wakes the control thread, which lowers it only a while later. So
 //! packets cost that thread a bounded time for each node of the directory, however many come, and none for any other id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 
@@ -40,6 +40,8 @@ impl Flags {
 const LISTED: u8 = 0x80;
 /// While both nodes rotate their keys, a call comes in so many forms.
 const MOST_UNCHECKED: usize = 4;
+/// So many nodes may call at once before their keys are known. Any others have to call again.
+const MOST_EARLY: usize = 256;
 
 /// A handshake message that is to be sent.
 pub struct Letter {
@@ -64,6 +66,9 @@ pub(crate) struct Desk {
     raised: Mutex<Vec<(NodeId, News)>>,
     /// The first messages from each node that has no [door](crate::door::Door) yet.
     unchecked: Mutex<BTreeMap<NodeId, Vec<Vec<u8>>>>,
+    /// The latest message from each node that has no key here yet. A pool's new member calls at once, and the record with its
+    /// key is often slower than that call.
+    early: Mutex<VecDeque<(NodeId, Vec<u8>)>>,
     letters: Mutex<Vec<Letter>>,
     has_letters: AtomicBool,
     pub forged: AtomicU64,
@@ -76,6 +81,7 @@ impl Desk {
             flags: (0..=u16::MAX).map(|_| AtomicU8::new(0)).collect(),
             raised: Mutex::default(),
             unchecked: Mutex::default(),
+            early: Mutex::default(),
             letters: Mutex::default(),
             has_letters: false.into(),
             forged: 0.into(),
@@ -119,6 +125,19 @@ impl Desk {
 
     pub fn take_unchecked(&self, node: NodeId) -> Vec<Vec<u8>> {
         self.unchecked.lock().remove(&node).unwrap_or_default()
+    }
+
+    pub fn keep_early(&self, node: NodeId, message: &[u8]) {
+        let mut early = self.early.lock();
+        early.retain(|it| it.0 != node);
+        if early.len() == MOST_EARLY {
+            early.pop_front();
+        }
+        early.push_back((node, message.into()));
+    }
+
+    pub fn take_early(&self) -> VecDeque<(NodeId, Vec<u8>)> {
+        std::mem::take(&mut self.early.lock())
     }
 
     pub fn send(&self, letters: Vec<Letter>) {

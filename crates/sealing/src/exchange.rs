@@ -118,6 +118,12 @@ impl Exchange {
             self.schedule(node, now).0.follow(now, trust);
             self.update_entry(now, node);
         }
+        for (node, message) in self.keyring.desk.take_early() {
+            match trust.keys_of(node).is_empty() {
+                true => self.keyring.desk.keep_early(node, &message),
+                false => self.keyring.post(node, &message),
+            }
+        }
     }
 
     pub fn set_needs(&mut self, needs: Needs) {
@@ -225,6 +231,9 @@ impl Exchange {
             peer.door = Door::new(self.me, node, trust).map(Arc::new);
         }
         let has_door = peer.door.is_some();
+        if let Some(message) = unchecked.last().filter(|_| !has_door) {
+            self.keyring.desk.keep_early(node, message);
+        }
         if !has_door && !peer.is_at_work && peer.sessions.is_empty() {
             self.peers.remove(&node);
             self.is_published &= self.keyring.entries.remove(&node).is_none();

@@ -10,7 +10,7 @@ use neap_core::NodeId;
 use crate::desk::{Desk, Letter, News};
 use crate::door::Door;
 use crate::keys::{OpeningKey, Refused, SealingKey, Trailer, session_of};
-use crate::message::Message;
+use crate::message::{Kind, Message};
 
 /// How far packets must be sealed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -146,8 +146,14 @@ impl Keyring {
     /// Takes a handshake's message that claims to be from this node.
     pub fn post(&self, from: NodeId, message: &[u8]) {
         let door = self.entries.get(&from).and_then(|it| it.door.as_ref());
-        let is_forged = match (Message::parse(message).filter(|_| self.desk.is_listed(from)), door) {
+        let is_forged = match (Message::parse(message), door) {
             (None, _) => true,
+            (Some(parsed), _) if !self.desk.is_listed(from) => {
+                if matches!(parsed, Message::Handshake(Kind::Call, _)) {
+                    self.desk.keep_early(from, message);
+                }
+                true
+            }
             (Some(Message::Confirmation(trailer)), _) => {
                 self.decrypt(from, &[], &mut [], trailer) == Err(Refused::Unauthentic)
             }

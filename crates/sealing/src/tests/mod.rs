@@ -414,3 +414,23 @@ fn whatever_happens_no_keystream_repeats_nothing_opens_twice_and_the_ends_then_m
         assert!(took < Span::secs(6), "seed {seed}: {took:?}");
     }
 }
+
+#[test]
+fn a_call_that_comes_before_its_callers_key_is_answered_as_soon_as_that_has_come() {
+    // An id that has had another holder is listed without a key.
+    for is_listed in [false, true] {
+        let (mut rig, caller) = (Rig::new(2, 0), neap_core::NodeId(1));
+        let keys = rig.end(2).directory.keys[&caller].clone();
+        rig.edit(2, |it| {
+            _ = if is_listed { it.keys.insert(caller, Vec::new()) } else { it.keys.remove(&caller) }
+        });
+        // A daemon that has just started on a busy host repeats no call for so long.
+        rig.end(1).exchange.set_lateness(Span::secs(3));
+        assert!(!rig.delivers(1, 2));
+        rig.run_for(Span::millis(500));
+        rig.edit(2, |_| {});
+        assert!(rig.seen.iter().all(|it| it.from == 1));
+        rig.edit(2, |it| _ = it.keys.insert(caller, keys));
+        assert!(rig.connect(1, 2) < ROUND_TRIP);
+    }
+}
