@@ -77,6 +77,13 @@ impl Files {
         closed.iter().chain([&self.open()]).filter_map(|it| last(it.as_path())).max()
     }
 
+    /// The first minute of a copy that has only open ones. The empty file by which it is found is no sign of earlier records.
+    fn first_unfiled_minute(&self) -> Option<i64> {
+        let is_empty = |&hour: &i64| files::length(&self.minutes(hour)).is_ok_and(|it| it == 0);
+        let open = self.hours().ok()?.iter().all(is_empty).then(|| files::read(&self.open()))?;
+        records(&open.ok()?).map(|it| it.minute).min()
+    }
+
     /// Deletes the copies' hours up to this one, and the copies that have no others.
     pub(super) fn prune_copies(&self, last: i64) -> io::Result<()> {
         for copy in self.marks().map(|it| self.copy(it)) {
@@ -184,6 +191,7 @@ impl Store {
         for copy in self.files.iter().flat_map(|files| marks.iter().map(|&mark| files.copy(mark))) {
             let Some(last) = copy.last_minute().filter(|&it| it >= minutes.start) else { continue };
             let has_left = fs::read(copy.left()).is_ok_and(|it| it == last.to_le_bytes());
+            let first = copy.first_unfiled_minute().unwrap_or(i64::MIN);
             let store = Self::new(Some(copy.0));
             store.note(Update { time: time.max(start_of(last + 1)), ..Update::default() });
             let [since, until] = [minutes.start, minutes.end.min(last + 1)].map(start_of).map(Some);
@@ -191,7 +199,7 @@ impl Store {
             // A member that fell silent while it was sending may have sent more than its last record has.
             let lacking = totals.sites.values().filter_map(|it| it.lacking.get(&Reason::Restart));
             let was_cut_short = !has_left && lacking.flat_map(|it| it.iter()).any(|it| it == last);
-            totals.excuse_downtime(|minute| minute == last && !was_cut_short);
+            totals.excuse_downtime(|minute| minute <= first || minute == last && !was_cut_short);
             sum.totals.add_beside(totals);
         }
         Ok(sum)

@@ -346,3 +346,21 @@ fn packets_of_unknown_delay_may_have_been_the_slowest() {
     };
     assert_eq!([0, 70, 110].map(p99), [[Some(1), Some(1)], [Some(1), Some(8)], [Some(1), None]]);
 }
+
+#[test]
+fn a_member_that_leaves_within_its_first_minute_lacks_none_before_it() {
+    let dirs = [(); 2].map(|_| tempfile::tempdir().unwrap());
+    let [gateway, member] = dirs.each_ref().map(|it| open(it.path()));
+    member.note(Update {
+        time: at(19) + jiff::SignedDuration::from_secs(40),
+        watched: Span::secs(20),
+        ..update(19, [("lon".into(), "games".into(), figures(7, 10))])
+    });
+    copy(&gateway, &member, true);
+    run(&gateway, 0..30);
+    assert_eq!(in_copies(&gateway, 0..30), (7, false));
+    let query = Query { since: Some(at(0)), until: Some(at(30)), ..Query::default() };
+    let marks = Vec::from_iter(gateway.files.as_ref().unwrap().marks());
+    let totals = gateway.share_of_copies("fra", &query, &marks).unwrap().totals;
+    assert_eq!(super::rows::lacking_minutes(totals.sites.values()), 0);
+}
