@@ -7,6 +7,7 @@ use anyhow::Context;
 use clap::{CommandFactory, Parser};
 use neap_cli::check::exit_status;
 use neap_cli::io::{File, complain, print, warn};
+use neap_config::keys::TOKEN_PREFIX;
 use tracing::Level;
 
 #[derive(Parser)]
@@ -69,7 +70,16 @@ fn execute(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    match execute(Command::parse()) {
+    let command = match Command::try_parse() {
+        Ok(command) => command,
+        // The parser would quote the token, and a server's start-up script has its output logged.
+        Err(error) if error.to_string().contains(TOKEN_PREFIX) => {
+            complain(Level::ERROR, "a token is a secret; save it in a file, and name that with --token-file");
+            return ExitCode::from(2);
+        }
+        Err(error) => error.exit(),
+    };
+    match execute(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             complain(Level::ERROR, format!("{error:#}"));

@@ -82,6 +82,10 @@ fn a_token_is_read_however_its_file_was_saved() {
         format!("\u{feff} {text}\r\n\r\n"),
         format!("# For the web servers\nexport TOKEN=\"{text}\"  # until June\nOTHER=1\n"),
         format!("neap: this token is a secret\n```\n{wrapped}\n```\nRegards"),
+        format!("TOKEN={text};"),
+        format!("{{\"token\": \"{text}\\n\"}}"),
+        format!("<token>{text}</token>"),
+        wrapped.replace("\r\n", "\\\n"),
         format!("\u{201c}{text}\u{201d}\u{a0}"),
     ];
     let utf16 = format!("\u{feff}{text}\r\n").encode_utf16().flat_map(u16::to_le_bytes).collect();

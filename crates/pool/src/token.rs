@@ -82,7 +82,8 @@ impl Token {
             file.iter().filter(|it| (1..127).contains(*it)).map(|&it| char::from(it)),
         ));
         let lines = text.split(['\n', '\r']).filter_map(|line| line.split('#').next());
-        let words = lines.flat_map(|line| line.split(|c: char| c.is_whitespace() || "\"'`".contains(c)));
+        let words =
+            lines.flat_map(|line| line.split(|c: char| !c.is_ascii_alphanumeric() && !"-_".contains(c)));
         let words = Zeroizing::new(words.collect::<Vec<_>>().join(" "));
         let (_, rest) = words.split_once(TOKEN_PREFIX).ok_or(TokenError::Missing)?;
         if rest.contains(TOKEN_PREFIX) {

@@ -108,12 +108,10 @@ fn a_server_joins_leaves_and_joins_again_and_one_that_was_paused_too_long_starts
             .contains("has already joined web as first")
     );
     assert!(world.try_neap(5, &world.join_command(5, "second")).unwrap_err().contains("the pool is full"));
-    assert!(
-        !world
-            .try_neap(5, &format!("join --name x --token-file {}", token.trim()))
-            .unwrap_err()
-            .contains("neap_token")
-    );
+    for flag in ["--token-file", ""] {
+        let complaint = world.try_neap(5, &format!("join --name x {flag} {}", token.trim())).unwrap_err();
+        assert!(!complaint.contains("neap_token"));
+    }
     assert!(world.try_neap(1, "leave").unwrap_err().contains("no member"));
     assert_eq!((world.read(4, "toml"), world.neap(4, "reload").trim()), (file, "nothing changed"));
 
