@@ -39,6 +39,7 @@ At first it was to learn only from members' records and calls. That misses exact
 - **"Visits are fast enough."** A node answered 100 a second, 20 at once, and kept 64. A hundred servers needed three each, and the last reached the far site after 5.5 and 6.4 s in two runs. With 300 a second at a gateway, one visit for both questions, and 1 s instead of 2 for a dead gateway, it was 4.5 to 4.9 s in three. Those ran on four cores of a busy machine, and the three changes were not measured apart. The test's own polling became lighter too, and took a reset for an answer, which the host's own seal can send. With a real connection, and on a busier machine, the worst was 7.8 to 13.8 s. It lay about 4 s behind the median in three of four runs, which suggests a timer: a stalled fetch holds a member up for 5 s, and a sealing call can rest for 4.
 - **"A member's key can stay until the next holder's record comes."** That holder's first call is faster than its record, so each replacement counted as a forged handshake at the far node. The key now goes when its member does.
 - **A member waited 3 s at each start** for its dead gateway to say which policy it holds. It has just compared policies with a live one, so it now waits 0.1 s.
+- **"The slowest of 100 joins wait for a stalled fetch, or for sealing's rest."** Neither showed in timelines of each server. All had a tunnel within 3.3 s, and the last then waited up to 3.4 s for a key. Their first call had outrun their record, and the far node dropped 63 to 202 such calls a run. A call is repeated later by the caller's lateness, which is seconds for a daemon that has just started on a full host. Repeating sooner would bring back the pile of handshakes that this rule prevents, so the callee now keeps the call until the key comes. In alternate runs with a UDP echo as the probe, the worst on four cores was 6.3, 6.3 and 6.2 s before, and 3.5, 3.7 and 4.2 s after. On seven it was 6.4, 5.3, 2.7 and 4.3 s before, and 2.8, 2.5, 2.8 and 2.5 s after. Those hosts had permanent ARP entries, and the machine a load of 85 to 170.
 
 ## The seeded test
 
