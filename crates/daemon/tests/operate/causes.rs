@@ -367,7 +367,7 @@ fn the_far_end_refuses_the_games_source() {
     let _refused = world.spawn(1, &format!("exec ping -q -i 0.02 -I 192.0.2.77 {SERVER}"));
     let is_told = |it: &Event| matches!(it, Event::HostReading { reading, .. } if reading.refused >= 20);
     game.blames((4, None), None, "refused for their addresses or rules: ", is_told);
-    let other = world.neap(1, "history fd00:9::4");
+    let other = world.neap(1, "history --all fd00:9::4");
     assert!(!other.contains("refused for") && !other.contains("packets dropped"), "{other}");
 }
 

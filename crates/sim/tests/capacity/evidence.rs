@@ -137,3 +137,17 @@ fn tcp_has_its_rate_back_within_seconds_of_a_dip() {
         assert!(mbit > 17.0, "{mbit} Mbit/s, seed {seed}");
     }
 }
+
+/// The kernel relays onto a tunnel only while that has no queue in the daemon.
+#[test]
+fn a_trial_that_finds_no_limit_on_an_unmeasured_tunnel_leaves_no_queue_behind() {
+    for seed in 0..3 {
+        let mut pair = Pair::with_tunnels(seed, &[tunnel(100_000.0)]);
+        pair.tunnels[0].load = steady(40.0);
+        pair.run(5 * SECOND);
+        pair.loss = 0.1;
+        let is_queued = |pair: &Pair| pair.routers[0].table().pace(LinkId(0)).is_some();
+        assert!(pair.seconds_until(3, is_queued) < 3.0, "seed {seed}");
+        assert!(pair.seconds_until(5, |pair| !is_queued(pair)) < 5.0, "{:?}, seed {seed}", pair.usage(0));
+    }
+}

@@ -50,16 +50,18 @@ impl Pacer {
         let load = uplink.unwrap_or(own);
         let is_nearly_full =
             bottleneck.is_measured() && ALIKE * ALIKE * load.offered() > bottleneck.capacity();
+        // A trial that finds no limit leaves nothing to wait for, and the kernel relays only while there is no queue.
+        let is_congested = bottleneck.is_congested(now);
         if is_nearly_full
             || is_slow_and_busy(bottleneck, load)
-            || bottleneck.is_congested(now)
+            || is_congested && bottleneck.is_measured()
             || far_host.is_some()
         {
             self.queued_until = now + QUEUED_FOR;
         }
         let of_line = bottleneck.pace(now, load).map(|pace| uplink.map_or(pace, |all| share(pace, own, all)));
-        let of_line =
-            (now < self.queued_until || surge.is_some()).then(|| of_line.or(surge).unwrap_or(UNHINDERED));
+        let is_queued = now < self.queued_until || is_congested || surge.is_some();
+        let of_line = is_queued.then(|| of_line.or(surge).unwrap_or(UNHINDERED));
         let of_bulk =
             bulk.map(|most| if own.bulk > 0.0 { (own.firm + most).min(UNHINDERED) } else { UNHINDERED });
         [of_line, far_host, of_bulk].into_iter().flatten().reduce(Rate::min)
