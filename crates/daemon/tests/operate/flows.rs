@@ -69,14 +69,14 @@ fn why_gives_each_flow_the_path_that_its_packets_take() {
     let world = World::running(3, &[(1, 2), (2, 3), (1, 3)]);
     world.route_without(1, "to2");
     world.run(1, "tc qdisc add dev to3 root tbf rate 10mbit burst 5kb latency 50ms");
-    // The relay counts each flow's datagrams by their size.
+    // Node 3 counts each flow's datagrams from the relay by their size. The relay's own firewall misses what its kernel relays.
     let sizes = [(5001, 1000), (5002, 800), (5003, 600)];
     let rules =
-        sizes.map(|(_, bytes)| format!("iifname to1 udp length {}-{} counter", bytes + 30, bytes + 99));
-    world.firewall(2, "input", &rules.join("; "));
+        sizes.map(|(_, bytes)| format!("iifname to2 udp length {}-{} counter", bytes + 30, bytes + 99));
+    world.firewall(3, "input", &rules.join("; "));
     let _flows = sizes.map(|(port, bytes)| send(&world, "10.9.0.3", port, &format!("-b 3.5M -l {bytes}")));
-    world.until("some flows are detoured, and `why` names those that the relay sees", || {
-        let before = world.counted(2);
+    world.until("some flows are detoured, and `why` names those that the relay passes", || {
+        let before = world.counted(3);
         let paths = sizes.map(|(port, _)| {
             let why: Explanation = ask(
                 &world,
@@ -88,7 +88,7 @@ fn why_gives_each_flow_the_path_that_its_packets_take() {
         });
         std::thread::sleep(std::time::Duration::from_millis(200));
         let seen = world
-            .counted(2)
+            .counted(3)
             .into_iter()
             .zip(before)
             .map(|(after, before)| if after > before + 20 { vec![2, 3] } else { vec![3] });
