@@ -118,4 +118,4 @@ Later, beside other people's work in namespaces, `..._whose_own_tunnel_is_the_sl
 I first took it for the test's own race, in which `ip monitor` sees a late deletion. Printing what the monitor saw showed a true fault. A guard that is being lifted waits for the prefixes inside it, in the set of broken blocks. If it was touched again meanwhile, it was taken for such a block, and got a route into the device. A member of that set now keeps the routes that it has.
 
 ## A counter that the kernel's relay passed by
-`why_gives_each_flow_the_path_that_its_packets_take` counted packets in a relay's firewall. The kernel relays past that, so the test saw them only in the 0.6 s for which a surge closes a tunnel to the kernel, and missed that about one time in ten. It now counts them at the next node.
+`why_gives_each_flow_the_path_that_its_packets_take` counted packets in a relay's firewall. The kernel relays past that, so the test saw them only in the 0.6 s for which a surge closes a tunnel to the kernel, and missed that about one time in ten. It now counts them at the next node. With ten copies at once it still failed 3 of 40 times, as the shaper of 10 Mbit/s was measured at 4 to 6 and all flows left it. Two at once passed 50 of 50.

@@ -66,7 +66,7 @@ fn a_drain_that_fits_on_idle_tunnels_goes_ahead_and_asking_changes_nothing() {
 #[test]
 fn a_drain_that_meets_a_policer_is_undone() {
     let _alone = alone();
-    let (world, _line) = ring_with_longer_way_round(|_| {});
+    let (world, _line) = ring_with_longer_way_round(|world| world.let_firewall_see_transit(5));
     world.firewall(5, "input", "iifname to3 limit rate over 900 kbytes/second burst 100 kbytes drop");
     let _flows = traffic(&world, 1, 4);
     let refusal = world.try_neap(2, "drain").unwrap_err();
