@@ -374,7 +374,7 @@ const ON_LO: [&str; 2] = ["10.53.0.53", "fd53::53"];
 fn an_announced_address_on_lo_calls_by_the_exit_from_any_port() {
     let _together = together();
     let mut world = network(&format!("announce = {ON_LO:?}"), "30.0.3.9");
-    world.run(1, "ip address add 10.53.0.53 dev lo && ip address add fd53::53 dev lo");
+    world.run(1, "ip address add 10.53.0.53 dev lo && ip address add fd53::53 dev lo nodad");
     world.browses_by_the_exit();
     let check = |world: &World, way| {
         for (from, server) in ON_LO.into_iter().zip(SERVERS) {
@@ -413,7 +413,7 @@ fn so_does_a_program_that_calls_from_the_port_that_it_listens_on() {
     let _together = together();
     for table in ["", "table = 78"] {
         let world = network(&format!("announce = {ON_LO:?}\n{table}"), "30.0.3.9");
-        world.run(1, "ip address add 10.53.0.53 dev lo && ip address add fd53::53 dev lo");
+        world.run(1, "ip address add 10.53.0.53 dev lo && ip address add fd53::53 dev lo nodad");
         world.run(1, "for v in -4 -6; do ip $v rule add lookup 78; done");
         world.browses_by_the_exit();
         let _listener = world.serve(1, 4001, "exec socat TCP6-LISTEN:4001,reuseport -");
