@@ -25,12 +25,21 @@ fn decode(text: &str) -> Option<[u8; 32]> {
 /// A pool's token begins like this.
 pub const TOKEN_PREFIX: &str = "neap_token_";
 
+fn is_token_digit(c: char) -> bool {
+    c.is_ascii_alphanumeric() || "-_".contains(c)
+}
+
+/// Whether the text has a token, or as much of one as a key is long. A file's name such as `neap_token_web` has none.
+pub fn has_token(text: &str) -> bool {
+    let digits = |rest: &str| rest.chars().take_while(|&c| is_token_digit(c)).count();
+    text.split(TOKEN_PREFIX).skip(1).any(|rest| digits(rest) >= DIGITS)
+}
+
 /// Blanks all that looks like a key or a token, since a secret may have been pasted anywhere.
 pub fn hide_keys(text: &str) -> String {
     let mut parts = text.split(TOKEN_PREFIX);
-    let is_digit = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
     let first = parts.next().unwrap_or_default().to_owned();
-    let text = parts.fold(first, |text, part| text + "(a token)" + part.trim_start_matches(is_digit));
+    let text = parts.fold(first, |text, part| text + "(a token)" + part.trim_start_matches(is_token_digit));
     let hide = |part: &str| {
         let word = part.trim_end_matches('=');
         let before = word.trim_end_matches(|c: char| c.is_ascii_alphanumeric() || "+/".contains(c));

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use jiff::Timestamp;
 use neap_api::text::Plain;
 use neap_cli::io::print;
-use neap_config::keys::{PrivateKey, TOKEN_PREFIX, hide_keys, keygen};
+use neap_config::keys::{PrivateKey, hide_keys, keygen};
 use neap_config::{Config, Settings, disk, node_name};
 use neap_core::Span;
 use neap_node::{Joining, SeatEnd};
@@ -88,10 +88,6 @@ pub fn join(args: &Args) -> anyhow::Result<()> {
 }
 
 fn read_token(file: &Path) -> anyhow::Result<Token> {
-    ensure!(
-        !file.to_string_lossy().contains(TOKEN_PREFIX) || file.exists(),
-        "--token-file takes the name of a file, as other users can read a command line; save the token in one"
-    );
     let mut bytes = Zeroizing::new(Vec::with_capacity(MOST_BYTES + 1));
     let source: io::Result<Box<dyn Read>> = match file == Path::new("-") {
         true => Ok(Box::new(io::stdin())),

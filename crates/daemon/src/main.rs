@@ -1,5 +1,6 @@
 //! The `neap` command.
 
+use std::env;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -7,7 +8,7 @@ use anyhow::Context;
 use clap::{CommandFactory, Parser};
 use neap_cli::check::exit_status;
 use neap_cli::io::{File, complain, print, warn};
-use neap_config::keys::TOKEN_PREFIX;
+use neap_config::keys::has_token;
 use tracing::Level;
 
 #[derive(Parser)]
@@ -70,16 +71,12 @@ fn execute(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    let command = match Command::try_parse() {
-        Ok(command) => command,
-        // The parser would quote the token, and a server's start-up script has its output logged.
-        Err(error) if error.to_string().contains(TOKEN_PREFIX) => {
-            complain(Level::ERROR, "a token is a secret; save it in a file, and name that with --token-file");
-            return ExitCode::from(2);
-        }
-        Err(error) => error.exit(),
-    };
-    match execute(command) {
+    // Any error may quote an argument, and a server's start-up script has its output logged.
+    if env::args_os().chain(env::var_os("NEAP_SOCKET")).any(|it| has_token(&it.to_string_lossy())) {
+        complain(Level::ERROR, "a token is a secret; save it in a file, and name that with --token-file");
+        return ExitCode::from(2);
+    }
+    match execute(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             complain(Level::ERROR, format!("{error:#}"));
