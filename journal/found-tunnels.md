@@ -62,7 +62,7 @@ The random fleets had 6 to 14 sites, with up to three relays and two leaves each
 | a quarter of the new tunnels lossy, policed or with holes | 40 | 4, Locality |
 | half of the paths grow longer, so that 65 tunnels close | 24 | 0 |
 
-In four of the five breaches of Locality a flow moved once while tunnels were opening, and the hold then kept it from a far better one. In the fifth the faster tunnel had a size hole. The hold ranks higher, so they stay in [the known issues](../docs/known-issues.md#flapping-slow-paths-and-full-queues).
+In four of the five breaches of Locality a flow moved once while tunnels were opening, and the hold then kept it from a far better one. In the fifth the faster tunnel had a size hole. The hold ranks higher, so they stay in [the known issues](../docs/known-issues.md#lasting-loss-and-slow-paths).
 
 Among 213 cities under load and 14 faults, Bounded flapping broke. Of the 9 flaps in the tables, the five that the report lists came 1.4 s after a mend. I think that they were large gains which were waiting for their hold, but have no trace of them. Of the 22 on the wire I traced two. In both, a detour had come to follow the route, and the judge seems to charge the next node's change to the source.
 

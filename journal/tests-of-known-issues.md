@@ -27,7 +27,7 @@ A wait of a whole second was not built, as the stop's other stages can already t
 
 ## The tests
 
-Each is given by its message, which follows `known issue:` in the code. Those with a star are older.
+The entries are those of the page at that time, which has since been [grouped by cause](known-issues-by-cause.md). Each test is given by its message, which follows `known issue:` in the code. Those with a star are older.
 
 | entry | test, or why there is none |
 |---|---|
