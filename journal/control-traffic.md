@@ -65,3 +65,23 @@ A queue of 100 ms still cuts after one trial. The tests of slow tunnels, from 2 
 
 One node's memory grows in proportion to the network, since it has a route to every other and a map. So the simulator's, which holds them all, grows with the square. Its time lies between the two: the start
 and the dead site touch every route, and the rest is hellos. A profile showed nothing that grows faster than the routes, and no function over 7%.
+
+## The mechanism in 0.5.0
+
+The design page had these details until it was cut down to what an operator sees.
+
+Messages wait for a link's stream in lanes, so that no kind starves another. A segment takes repairs and Requests, and then the lanes in this order. While segments leave messages behind, the lanes take turns to come first.
+
+| lane | messages | turns in 12 | while it is crowded |
+|---|---|---|---|
+| alarm | Report, Turned back, Evict, the notice Shifted, Attachment, Clash, Train report | 2 | |
+| negotiation | queries, surveys, claims, Solicit, Offer, Release, Amend | 2 | a detour's survey is turned back |
+| table | other updates, the message Shifted, members, records | 2 | |
+| map | Subscribe, Map | 2 | |
+| upkeep | refreshes | 1 | a detour's is turned back, and the vector's dropped |
+| suspicion | urgent Polls and Receipts, traces | 1 | Polls and traces are dropped |
+| census | Census | 1 | |
+| routine | other polls and their answers | 1 | polls are dropped |
+
+A lane is *crowded* while it holds over 4,400 bytes, and more than the stream carries in 150 ms. A question is refused if its lane is crowded onwards or on the way back. An answer never is.
+Beyond their turns, the last three lanes leave 4 of the 32 segments and 6 kB of the burst unused, and the census twice that.

@@ -103,3 +103,31 @@ On `tidewell-sessions`, in kB/s a node. Hellos alone are 6.7, and the beats that
 The reference `herd` ran for ten minutes of processor time and did not end. Claims went round after round, limited only by time, and a refusal from inside the site takes almost none.
 A refusal is meant to teach the planner. One did not, so the planner asked again at once. Rounds of claims are now counted too.
 The likely cause is that rates are rounded up on the wire, by up to 0.4%, so the planner sees room that the owner does not. Reporting that much more load with a refusal changed the herd's loss by a few percent, and was not kept.
+
+## The mechanism in 0.5.0
+
+The design page had these details until it was cut down to what an operator sees.
+
+**Crowds.** An owner asks only its 64 heaviest routes one by one. All other routes of one ingress are a **crowd**, with one request, one offer and one release. They take their paths from the map, and survey none. Claims whose paths differ only in the last tunnel travel as one probe. So a route that leaves costs about 20 bytes, and each tunnel still grants only its room.
+
+**Finding a path.** Every node's list of tunnels spreads along the vector's trees, and makes a **map**. It holds costs and never load. An ingress
+searches it for the shortest path round the tunnels that it knows to be full, and a refused claim tells it of the next one.
+
+Traffic that is being lost may fill a tunnel further than other traffic, and may take one that keeps failing. A flow that fits nowhere may take an idle tunnel that is too small for it, if it gets a quarter more through there and leaves a full one behind. A route on hold may take a shortcut over a tunnel that has just come back. A route forgoes a small gain if a far shorter path will open when a relay's hold ends.
+
+**Who leaves.** A flow's **harm** is the delay that its detour adds, divided by its rate. So a few heavy flows with near detours leave, and many light
+ones stay. The harm that a tunnel last had to accept is its **clearing harm**. A detoured flow that would gain well over the clearing harm may push back in, and the
+tunnel then sheds again. Others look for a shorter path with room whenever their hold allows.
+
+**New flows** start on the cheapest of the route's paths that would not overflow, counting the clearing harms of its full tunnels. So flows that come and go keep
+their split, though no running flow moves. Short calls may be over before any load is reported, so each path also has a **quota**, which the forwarding plane enforces as flows start. If the next call would start on a path 1.8 times as slow as the shortest, the route finds a detour for it in advance.
+
+**Priorities.** The lowest leaves first, and each has its own ranking and quotas for new flows. An owner's report says how much of its load *yields* to a higher priority, whichever ingress sends it. For `normal` that is at most the headroom between full and overflowing. Taking it makes the tunnel full, which turns away new `low` flows and sheds running ones as their holds allow. `high` disregards all other load while it has under half of a tunnel, and is never shed then, since it goes first in the queue. The lower ones may then leave an overflow in spite of their holds. On a shared uplink it has no such shelter, and takes only the headroom.
+
+**Bursts.** A burst is over before an owner could shed it. So the ingress meters the rate at which a line would pass each flow's bursts of the last 20 to 30 s, with 50 ms of queue. A shortcut or a better next hop needs room for that rate. Flows that take a shortcut together share the room for one burst.
+For a gain of over 50 ms, a flow that is not protected tries a line that has room for its bursts with 200 ms of queue. If receipts show that packets are lost there again and again, any line that its bursts fill counts as longer by the price of that loss, and by more than the flow gained. So it leaves when the hold allows, unless it is TCP or QUIC. It is moved between two bursts if need be, and so is one whose path is 1.8 times as slow as the shortest. After 10 s of silence a flow counts as new.
+
+**Bulk.** TCP and QUIC flows that fill a tunnel are no overload, since games pass them in its queue. They move to where they would add more to the
+total throughput, by a detour of up to their own delay or 15 ms, or any distance for twice the gain. They also leave a tunnel that is full of UDP which cannot.
+
+**Failure.** A detour that fails falls back on the vector. One whose relay is drained still works, so its flows first look for other room, as soon as the vector avoids that relay. Flows also leave a path that drops their packets. With detours off, the vector alone keeps all five promises on a network that has room.

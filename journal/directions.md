@@ -188,3 +188,13 @@ In the simulator, on the reference and on networks 21, 22 and 23, which were not
 | its placement with the least total delay | 3.5, 4.3, 3.5, 4.0 |
 
 In an hour with drift of up to 200 ppm and wander of 4, no route changed after 68 s, when the first holds end. The hour's control bytes were -0.5, +1.2, -0.4 and +4.0% of those without drift.
+
+## The mechanism in 0.5.0
+
+The design page had these details until it was cut down to what an operator sees.
+
+A node sets its virtual clock once, by its nearest neighbour, and later puts it forward only if hellos seem to arrive before they left. Clocks that have been set by one another share an **era**.
+It measures a skew when a tunnel comes up, its round trip changes, or a clock has jumped. Otherwise it slews its clock to keep the skews true, so drift causes no announcement.
+
+A network of 900 nodes has its skews 4 s after a cold start. Labels, holds, timeouts and the restart gate never see a skew, and a cost stays
+between zero and the round trip. So only Locality rests on the clocks.

@@ -89,3 +89,51 @@ a size passes or not, so after 20 it is small. A link that always loses 0.9% nev
 
 - 49% against 51% cannot be told in 10 s by any test that fits the budget for padding. Letting data sharpen the estimate shortened one such wait from 36 to 26 s, and cured none.
 - A hole that opens on an idle tunnel is found by the first traffic. If that flow had met the same failure before, the whole time between counts.
+
+## The mechanism in 0.5.0
+
+The design page had these details until it was cut down to what an operator sees.
+
+### A suspect tunnel
+
+Traffic does not wait for the suspension. A tunnel is *suspect* once its silence is unusual for it, which takes 50 to 100 ms if it is in use. Its sender then turns to another neighbour, and tells the far end, in case the cut is one-way.
+Each silence that ends well makes the node more patient for some minutes.
+
+A stalled neighbour looks the same as a dead one, so the move is made to be harmless. It is an ordinary change under the route's hold, and no metric is announced.
+The way round may be about twice as long, and 20 ms more once the silence has lasted 0.6 s. If the tunnel is then suspended, the hold is given back. If not, the traffic returns a minute later, or at once if it overflows the way round.
+Routes that are on hold or have no such path, and detours, wait for the suspension.
+
+### Loss
+
+Each hello's echo counts the packets that arrived. The cost holds the loss that is statistically sure: the mean of up to five minutes, less two standard errors.
+So traffic moves only for a difference that chance cannot explain. A tunnel is *lossy* once over 1% is sure, which takes about 25 packets at 20%, and 2,000 at 2%.
+
+Hellos prove nothing about data. So when data is lost, the tunnel is sent *padding* of the same size, which looks like data to a firewall. That size is estimated in two ways, which padding tries in turn. Users' packets are never used for tests.
+Padding also tests each tunnel that comes up, one whose traffic has left while it lost over half, and a node's other tunnels when one loses over half, so that those which fail together are found together. A node that has traffic also tests each idle tunnel every 7 s, with 500 bytes.
+
+These tests take up to 43 kB/s. Once they have met a new queue for 0.5 s, or loss for 8 s, they take about 4 kB/s for a minute.
+
+A lossy tunnel stays so, also across outages, until it surely loses less and 300 more packets have passed. That takes 4 to 15 s, and up to a minute after slight loss or on a narrow line. The cost falls in steps, so the routes that gain most come back first.
+
+Loss from a known overload is not the tunnel's, but that excuses a loss of over half for only 4 s.
+
+### Bursts of loss
+
+Real paths lose packets in bursts, and a burst must not pass for a failure. So each end measures their mean length. Suspicion then takes 6 times as long as that, and suspension 20 times, up to 2.6 s.
+Bursts are forgotten in about ten minutes, and excuse no silence once another node has lost the same neighbour.
+
+A tunnel may be minutes from its first burst. So suspension also waits on a new tunnel, and for some minutes on all of a node's tunnels once two of them have had bursts.
+
+### Relapses
+
+A tunnel is trusted again as soon as it works, but only once. Each end keeps one record of its faults: suspensions, steps up of its loss, and stalls. A *stall* is a silence of 150 ms on a busy tunnel that is not full, and counts if such silences take over 1% of the time. A relay that crashes or stalls does so on all its tunnels.
+
+| the tunnel | is | until |
+|---|---|---|
+| has had three faults, each within five minutes of the last | *priced*: traffic takes any way that is nearly as short | its term ends |
+| has gone dark twice within 30 s, or for well over an eighth of its time | *shunned*: traffic takes any other way | it has worked for 6.5 to 20 s |
+| has lost data again within 90 s of being cleared, and none of its padding | *barred*: it costs as much as during that loss. From a loss of a quarter, its senders also treat it as a dark path, and test it before their flows return | its term ends, or padding is lost too |
+
+The *term* is 30 s for the second fault, and doubles with each one that follows a term, up to 8 minutes. A price lasts at least twice the time between the last two faults. A fault during the term starts it again. A tunnel that has just stalled, or is priced for that, is pinged in every tick, so that further ones are seen although its traffic has left.
+
+`neap peers`, `neap why` and `neap map` show such a tunnel as *relapsing*, and the alert `NeapPeerFlapping` names it.

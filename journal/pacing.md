@@ -169,3 +169,53 @@ These are pings beside four CUBIC flows on 50 Mbit/s, with the daemon stopped fo
 | **all, if 100 ms of it went unused** | 0.3-0.4, 8-11 | 0.4-0.6, 48-50 | 35 |
 
 Writing every stall off would leave bulk under a tight quota with a few percent of its pace. So at most a quarter of the time is written off, and the rest is made up.
+
+## The mechanism in 0.5.0
+
+The design page had these details until it was cut down to what an operator sees.
+
+Policers, shapers and other people's traffic let a train through, so lasting loss or a growing queue starts a trial. If the congestion then ends, it was ours, and what got through is the **limit**.
+If it only eases, other people share the line, and the two loads tell how much they take. If nothing changes, the loss or delay is the path's own. 
+
+Sending less delays games. So where a line with room loses packets without a queue, the trial first sends more. A policer drops all of the extra load. If the share that is lost stays the same, the loss is random, and nothing is held back.
+
+### Evidence has ranks
+
+A train gives the first estimate of a line. A limit that traffic has met, or that `bandwidth` gives, goes only once more has passed than the limit and a token bucket can explain.
+
+| what is known of the bucket | what refutes the limit |
+|---|---|
+| nothing | a load that passes 2.5 s' worth over and above it |
+| two ramps have spent about as much before they met the limit | twice that much |
+| there is none: a train passed no faster than the limit, although the line had rested for a second | two faster trains, 2 s apart |
+
+Other congestion says nothing of the bucket, since it may be only a stall of some host. For the same reason a limit that a lower one has replaced stands again if that one is refuted.
+
+Traffic that presses on a limit gets a ramp at least every 30 s. While a limit keeps out flows that ask for room, dummy packets make up the ramp's load, and give way at the first hello that meets a queue. A new limit under a sixteenth of the line is also tested so in its first minute.
+
+A limit stops pacing once nothing has run into it for a minute, or the packets have become half as large again, since a line may be limited in packets. After ten minutes it rises by 4% in each minute in which it keeps flows out, until traffic meets it again or it is half as high again. A `bandwidth` does not rise so.
+
+One from `bandwidth` or the state file paces nothing until the tunnel has queued. A stored one that no traffic or train has borne out is dropped as soon as lost traffic has no other room.
+
+### Shared queues
+
+Two tunnels share an uplink if each one's train delays the other's hellos, or if they meet the same congestion. They then have one capacity and one pace.
+Behind a shaper no train is felt. Tunnels that have jammed together are joined there once one of them passes more than its share, and the sum of their shares is the limit.
+
+A standing queue that a tunnel's own load does not explain belongs to something shared, so the tunnel grants next to nothing for 4 s. When several of a node's tunnels are jammed together, none is blamed, since a longer path through the same queue would only add to its load.
+
+### A host that cannot keep up
+
+A daemon that falls behind drops data from its fullest receive queues, sparing packets that are much smaller than the flood's, and says so in its hellos.
+If that recurs, the sender paces the tunnel to what the host took, and detours the excess. That pace ends 10 s after the last drop, and the cost does not change.
+
+A host that stalls far more than its neighbours, as under a CPU quota, slows the bulk flows on all its tunnels until the stalls end. They then get their whole rate back once, and stay slowed only if that brings the stalls back.
+
+### The pace
+
+Traffic goes through the daemon's queue from 80% of the capacity on, and is held back only once there is a limit. The pace falls by up to a quarter while the tunnel queues. Traffic other than bulk is not held back while it fits the limit.
+
+Two rules keep light flows out of the tunnel's own queue. Bulk makes way for each train. And a line of under 20 Mbit/s that is over half full is fed at most 4% faster than it sends, for as long as the load fits it.
+
+Bulk flows yield to other people's traffic, down to an eighth of the line. Other traffic does not, but no more than 1.6 times what gets through is sent, so our own load never makes a tunnel pass for a failed one.
+The daemon's own drops count towards a tunnel's load, and never towards its loss.

@@ -55,3 +55,37 @@ On four real daemons, a flow that lost 80% beside a sound one left after 11 s, a
 
 The first build kept a flow's evidence after it had left. `allowed_flows_leave_a_dark_path_whose_relay_has_tenants_and_refused_ones_do_not` then failed on 4 seeds of 12, and in the run that was read, 64 refused packets arrived. With that mended, it passed on all of 40.
 The change was left out because its false verdicts, its control traffic and its cost to forwarding had not been measured. The approach itself seems sound.
+
+## The mechanism in 0.5.0
+
+The design page had these details until it was cut down to what an operator sees.
+
+### What is counted
+
+A *stream* is the packets from one ingress to one destination with the same path and priority. Both ends count each stream, and the egress remembers when it last saw each flow.
+Stamps give the figures above. One packet in 100 ms has its checksums verified, and all do for 10 s after a wrong one. A damaged packet is forwarded, but not counted.
+
+The ingress polls each node that it sends to, and gets a receipt. It does so every 3 s, or for thinner traffic about every fourth packet and at least every 9 s. The two take about 45 bytes, plus 2 for each flow and about 35 for each class. A node sends at most 500 polls a second.
+
+### When a path is dark
+
+Heavy loss or a silent flow brings faster polls, each with a trace of the path. After at least 2.2 s of loss, the path is *dark* for some kinds of flow:
+
+| kind | evidence | new flows |
+|---|---|---|
+| one flow | nothing of it has arrived, in more tries than chance explains. Packets within an eighth of a second are one try | |
+| a *service*: a protocol and a port, on one address or on any | the same for its flows together, so calls and single queries get a verdict too | keep off the path |
+| a priority | its stream has surely lost over half, and not just because of one silent flow | keep off the path |
+| all | the same, while no other priority arrives | keep off the path |
+
+Any verdict covers the flows and services that have been silent with it for a second.
+
+There is no verdict without a receipt, if either end runs late or restarts, or if the path changes or has a known fault. On a path that has been full or queueing in the last 4 s, only the loss of nearly everything counts. If it overflows, that must be more packets in a row than its excess load can explain. Packets with a TTL under 32 are not expected to arrive.
+
+### Leaving and returning
+
+Each route keeps one table of its dark paths, with the kinds of flow that each fails. All tunnels and relays of such a path are *suspects*.
+Those flows move to the path with the fewest suspects, or else to a last resort that delivers them. As with any repair, they ignore the hold and ask for no room. They keep to detours meanwhile, so no relay can lead them back. A route leaves at most four paths in a minute.
+
+Test packets then try the way round each suspect, and the dark path itself. They have the headers and size of a flow that suffered, or once those have ended, of new flows of their services, and after a minute without any, of their priority. They carry noise and are never delivered. None crosses a drained tunnel that the flows avoid.
+A tunnel or relay that passes ten of them is open again, and so is the dark path a minute after the verdict. Flows on a last resort may return at once, but only once in ten minutes. Real traffic never tries a path first. A fault is also forgotten once its flows have been idle for a minute, or a suspect down for as long.

@@ -54,3 +54,38 @@ So the keeper passes the links on, and the next daemon only replaces their progr
 - That a rule at the `netdev` egress could stand in for a lossy tunnel. Redirected packets skip those too.
 
 Turning UDP GRO off would also keep runs to one way, but costs the ends their batches, and does nothing on veth. Hop limits do it at the sender. Their effect on a real WireGuard interface is untested.
+
+## The mechanism in 0.5.0
+
+The design page had these details until it was cut down to what an operator sees.
+
+### Order
+
+After a packet has gone to the daemon, later ones of its flow follow it until the daemon has dealt with all of them. A run counts as every flow of its link and destination. A piece hides even its destination, so all of the link's packets follow it, and their flows then come back one by one. If the daemon never catches up with a flow, that ends a second after the last packet that needed it, and a few may then be reordered.
+
+A host merges datagrams into runs, and the program relays a run only if all of it goes one way. So senders give each way an outer hop limit of its own, which keeps hosts from merging them.
+
+### Counts
+
+The program adds to the links' counts of packets and bytes. A hello must be answered with the count of the data before it. So it takes the ring only while the daemon has read all of that, and otherwise the program notes its own count as the hello passes. The program also drops the datagrams that a tunnel has repeated, by a memory that it shares with the daemon, and leaves those with a wrong checksum to the host.
+
+Relief needs the rate of each ingress and destination on a tunnel. The program reports those through a second ring, in sums over at most 8 ms. A tunnel that the core paces is closed to the program, so that its queue sees every packet.
+
+### Built-in tunnels
+
+On those the program relays hop messages, and leaves all others to the daemon. It runs on each interface that such a tunnel's control packets come in by. It checks a message on a copy, takes the same step as for any packet, and masks the header with the next tunnel's key. A sealed packet also changes between the two kinds of tunnel, and between IP versions.
+
+- **Keys.** The daemon lends it the keys in use, with their counters and replay windows. It overwrites each when the session retires it.
+- **The way out.** The program sends frames straight to the interface. Every second the daemon sends a datagram of its own, and has the host show the frame that it made of that. Only if routes and neighbours predict that frame, so that no NAT or IPsec applies, does the program get its headers. It loses them when the peer moves, when a route or a neighbour changes, or after 2 s without a check.
+- **Runs.** A sender ends a run where the way changes, and gives each run the next of 191 hop limits. The program checks all of a run before it changes any. A run with one odd message goes to the daemon, and so does one that would change its kind of tunnel.
+- **Order.** Pieces take hop messages, so the program sees them. A key's first message goes to the daemon too, unless another key was in use a millisecond ago, as encrypted packets of its flow may be there.
+
+This part of the program is loaded only on a node that relays and takes a policy, unless all its peers are interfaces as it starts. It is attached only once a tunnel carries sealed packets.
+
+### XDP
+
+With `xdp`, the stage that takes hop messages is compiled a second time, and runs in the drivers of the uplinks. It has the same memory, so the lease, the keys, the windows and the counts are those of `tc`. It relays a message only onto a card that the kernel says can send XDP's frames. It passes all else on untouched, and `tc` then decides as if there were no XDP.
+
+- **Order.** A frame that XDP has passed on may wait in the driver before it meets `tc`. So XDP notes its hop counter under its flow, and `tc` notes the last counter that it has seen. XDP passes on whatever would overtake such a frame, or one that `tc` has sent to the daemon.
+- **Counts.** A hello meets both programs, and each adds what it has itself relayed before it.
+- **Death.** Only the daemon holds the link to the driver, so the program goes with it.

@@ -51,3 +51,20 @@ request just pushes the next node down too.
 A search seed that we had never run broke Repair: a ring of eleven nodes, about 100 ms apart, turned round in 10.5 s. Each node needs a rank one under the last,
 so each waits for a round trip of its own, and six relays on such links come too late. A relay now counts once more for each 100 ms of its link. That seed
 passes, and the longest waits in two others fell from 9.0 to 8.0 s and from 7.6 to 4.5 s. We had first blamed the origin's restart, and old seqnos; all were 0.
+
+## The mechanism in 0.5.0
+
+The design page had these details until it was cut down to what an operator sees.
+
+A node whose next hop has retracted prefers a neighbour whose label shows that it is not behind that one. While it looks for a way round a suspect link, it lowers its label for nobody.
+Once it has one, it sends that neighbour a Request for a repair of the route to the silent node. Whoever suspects a node, or gets an unrelayed one for it, pings it and its far site at once.
+
+**Dead nodes.** A node *doubts* a destination for 20 s once the map stops showing a way to it, or until the map shows one again. No way leads to or through a node
+that two neighbours have dropped from their lists since its own last changed, unless it is our neighbour. A doubting node keeps its next hop until that
+retracts, and takes another only with a newer seqno than any that it had heard by then, which it asks for. A neighbour that gets a route back in a settling window
+that not only failures opened ends the doubt, and none begins while that window lasts. Its retraction is prompt only for neighbours with a higher label. So the routes to a dead node go
+without trying every path, and a wrong map costs a live node one round trip at most, after a failure on its path.
+
+**Holds.** The hold yields in a settling window. A change of topology
+opens a window of 7.5 s for the routes that use the link, or move to it because it has come back or become better. Their updates carry what is left of it. An update counts as one after failures alone, and so opens no window for a route that would move to it, unless its own path has been mended.
+A next hop that works is left for a gain of over 50 µs plus 0.8%, or 0.3% in a window. If it carries traffic, the new path must first grant room for all of it, except for a gain of over an eighth in a window. For a group, each member's path must.

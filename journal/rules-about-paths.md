@@ -48,3 +48,27 @@ All are of a development build on a busy machine, one run each.
 ## The judge and found tunnels
 
 The judge's changes for found tunnels (9b474a10) were read again. Without `possible` every tunnel is open from the start and there are no openings, so each changed function reduces to what it was, and no verdict can differ.
+
+## The mechanism in 0.5.0
+
+The design page had these details until it was cut down to what an operator sees.
+
+### Homes
+
+A rule's **home** is a detour that is to its flows what the vector's path is to others. The first packet for a destination is held while the control thread searches the rule's map, which takes no round trip unless the destination is a group's leaf whose tunnels must be fetched. A home lasts for a minute after its last use. A rule's first home is no change of the route.
+
+Beyond that a route is one thing for all its rules, with one hold, one set of detours and one planner, which searches each flow's own map. The table gives each rule only the paths, tests and copies that it allows. That is checked in one place, whatever the planner did.
+
+`never` and `within` make a packet **bound**. Its header names the nodes ahead, and a relay drops it rather than fall back on the vector. So the ingress does all repair. When a tunnel's owner reports its failure, or the map loses it, the rule gets the best allowed path at once, whatever the hold and with no claim for room. If there is none, packets are dropped, and the search is repeated whenever the map gains a tunnel.
+
+### Who pays for room
+
+| flow | takes more metered tunnels than its shortest path has | leaves them |
+|---|---|---|
+| `overflow` or a time, and not bulk | when its tunnel overflows and no other path has room, even up to the brim. The price counts in its harm, so flows with an unmetered way round leave first. New flows also start on such a detour while the other paths are full | when its hold allows and a cheaper path grants room |
+| `failure`, and TCP or QUIC that takes a hundredth of a tunnel on its route | never | when its hold allows, with or without room |
+| copies | never | |
+
+An overflowing tunnel sheds down to 87%, so a little more than the strict excess is paid for.
+
+A metered tunnel gets a train only for traffic that is on it or has claimed room on it. An idle one carries hellos, routes and a packet of padding now and then.
