@@ -6,16 +6,21 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [Detours chosen at the ingress](detours.md): next hops follow delay alone, and load is met by moving chosen flows to paths that have granted room.
 - [The hold](hold-and-excuses.md): a route changes at most once a minute, unless something outside Neap excuses it.
-- [Evidence has ranks](evidence-has-ranks.md): only sustained load refutes what sustained load has shown.
-- [One verdict for a link](one-verdict.md): one module reads a tunnel's samples, and pace, room and cost follow it.
-- [Crowds](crowds-and-marks.md): an ingress relieves a full tunnel for many routes at once.
+- [Repair by ranks](repair-by-ranks.md): a neighbour lowers its label on request, so a repair seldom has to ask the destination.
+- [Leaves](leaves.md): a site's servers share one route, so the vector grows only with the relays.
+- [Pacing](pacing.md): a full tunnel's queue is kept in the daemon, where light flows can pass heavy ones.
+- [Evidence has ranks](evidence-has-ranks.md): a short test cannot refute a limit that sustained traffic has met.
+- [One verdict for a link](one-verdict.md): one module reads a tunnel's samples, and its pace, room and cost follow from that.
+- [Crowds](crowds-and-marks.md): an ingress answers a full tunnel for many routes at once, so relief works at any size.
+- [Checking paths from end to end](paths-end-to-end.md): the egress reports what has arrived, since a sound tunnel can still drop one flow.
+- [Rules about paths](rules-about-paths.md): a flow with a rule is routed on a map that lacks what the rule forbids.
+- [A restart that loses nothing](restarts.md): neighbours hold the packets, and a second process holds the device.
 - [Owning the seal](owning-the-seal.md) and [declared ranges](declared-ranges.md): no flush and no announcement lets overlay traffic out.
-- [Checks](checks.md) are safe, unsafe or unknown, and silence is never safe.
-- [The directory](the-directory.md): one signed file says who is in the fleet, and [pools](pools.md) let servers join without it.
+- [Checks](checks.md): each says safe, unsafe or unknown, and a node that does not answer is never taken for safe.
+- [The directory](the-directory.md): one signed file says who is in the fleet, and [pools](pools.md) let servers join without an edit to it.
 - [Keys from end to end](keys-from-end-to-end.md): relays see only a header, so [the kernel can relay](relaying-in-the-kernel.md).
 - [Found tunnels](found-tunnels.md): relays open the tunnels that save delay, the shortest first.
-- [Rules about paths](rules-about-paths.md): a rule is a smaller map.
-- [A node without I/O or a clock](node-without-io.md), and [one judge](judge.md) for the simulator and for real daemons.
+- [A node without I/O or a clock](node-without-io.md): whole nodes are tested in virtual time, and [one judge](judge.md) serves the simulator and real daemons.
 
 [The bugs](bugs/README.md) have a folder of their own.
 
@@ -26,7 +31,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Why shedding stalled, and what a change must finish](negotiation.md)
 - [The hold, and what excuses a route from it](hold-and-excuses.md)
 - [The hold yields to the underlay](the-hold-yields-to-the-underlay.md)
-- [A relay in a crash loop, and a paused clock](bugs/bug-1165-a-relay-in-a-crash-loop.md)
 - [Repair without asking the destination](repair-by-ranks.md)
 - [Spreading prefixes without a version number](records.md)
 - [Asking the whole fleet](census.md)
@@ -39,6 +43,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Lost traffic does not wait, and doubt does not refuse it](relief-without-waiting.md)
 - [A second fault, and many at once](second-faults.md)
 - [Relief among many small senders](many-small-senders.md)
+- [A trunk that was not relieved (bug 846)](a-trunk-that-is-not-relieved.md)
 - [Relief at any size: crowds, against marks](crowds-and-marks.md)
 - [Correcting a hasty placement](correcting-haste.md)
 - [Two causes of the search's failures of Locality and Repair](deferred-paths-and-paced-loss.md)
@@ -46,10 +51,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Which rules of the ingress and the owner earn their place](rules-of-the-ingress.md)
 - [Bug 1317: catching up by priority](catching-up-by-priority.md)
 - [Classes](classes.md), and [who gets the short path](priority-and-the-short-path.md) (bugs 1160 and 1161)
-- [Bug 1167: flows that are larger than any line](bugs/bug-1167-flows-larger-than-any-line.md)
-- [Bug 1163: a relay that zeroes bytes](bugs/bug-1163-relay-that-zeroes-bytes.md)
 - [Leaves](leaves.md)
-- [Bugs 515 to 518: a connection that backs off, and wrong figures from the far end](bugs/bug-515-connection-backs-off-on-a-dark-path.md)
 - [Paths for protected flows](paths-for-protected-flows.md)
 - [Delivering a protected packet once](protection-never-twice.md)
 - [Repairing a sole path: a delayed copy, or parity](protection-on-a-sole-path.md)
@@ -85,32 +87,56 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Loss in bursts: count trials, and price only what is sure](loss-in-bursts.md)
 - [Tunnels that keep going dark, and other faults of the loss model](dark-tunnels.md)
 
-## The daemon
+## The fleet
 
 - [The policy as the fleet's directory](the-directory.md): visits, changes, and revoked keys
 - [Servers that join by a token](pools.md): generations, blocks, and why no disk is trusted
-- [Keys from end to end](keys-from-end-to-end.md): no notices, restarts, and turning sealing on
 - [Tunnels that are found](found-tunnels.md): shortest first, taking turns, and Neap's own doing
 - [Giving packets their rules about paths](rules-at-the-edge.md): names in the header, and shared prefixes
 - [Two nodes behind NAT](two-nodes-behind-nat.md)
+- [A fleet of two releases](mixed-fleet.md)
+- [One signed policy](signed-policy.md)
+- [The signed policy's last leaks](policy-leaks.md)
+
+## Tunnels and keys
+
+- [Keys from end to end](keys-from-end-to-end.md): no notices, restarts, and turning sealing on
+- [Encrypting on several cores with an unchanged library](encryption.md)
+- [Renewing session keys](rekeying.md)
+- [Tunnels on real networks](real-networks.md)
+- [Traffic that died while its tunnel looked sound](silent-losses.md): classes, marks, junk handshakes, size probes and keys
+- [The sealed data path, and a lab that cannot read it](the-sealed-data-path.md)
+- [AES-256-GCM for data](aes.md)
+- [Hop messages](hop-messages.md)
+- [A limit on size, lost batches and a dead IP version](tunnels-that-fail-in-part.md)
+
+## Forwarding
+
 - [The forwarding threads](forwarding.md)
 - [The roofline of a hop](roofline.md): small packets, bundles and fast paced tunnels
 - [Fewer cores for the same packets](fewer-cores.md)
 - [The table of flows and senders](flow-table.md)
 - [Forwarding on a host that is short of CPU](busy-hosts.md)
-- [Encrypting on several cores with an unchanged library](encryption.md)
-- [Renewing session keys](rekeying.md)
-- [Tunnels on real networks](real-networks.md)
-- [Traffic that died while its tunnel looked sound](silent-losses.md): classes, marks, junk handshakes, size probes and keys
+- [The extended data header](extended-header.md)
+- [A header that is enough for a relay](a-header-for-relays.md)
+- [Fast ends](fast-ends.md): joined UDP, longer batches, and why the egress stays as it is
+- [The plane apart from its I/O](plane-and-back-ends.md)
+- [A thread for each receive queue](a-thread-for-each-queue.md)
+- [A starved hub loses its tunnels (bug 507)](a-starved-hub.md)
+- [A large hub (bugs 273, 304 and 305)](a-large-hub.md)
+- [AF_XDP and polling](af-xdp.md)
+- [Relaying in the kernel](relaying-in-the-kernel.md)
+- [A stand-in for a late host](a-stand-in-for-a-late-host.md)
+- [A thousand sealed daemons](a-thousand-sealed-daemons.md)
+- [Relaying in the driver, in place of AF_XDP](native-xdp.md)
+
+## The host
+
 - [Keeping the host's own traffic and the overlay's apart](host-safety.md)
 - [Leaks at a gateway, a device that persists, and whose a prefix is](leaks.md)
 - [Which sources a node speaks for](sources.md), and many announcers of one prefix
 - [Keeping anycast connections with their node](anycast-connections.md), and [asking who has one](anycast-asks.md)
 - [Exit nodes, refused prefixes, and a gateway beside a full table](exit-nodes.md)
-- [A restart that loses nothing](restarts.md)
-- [A fleet of two releases](mixed-fleet.md)
-- [Changing and questioning a running daemon](operating.md)
-- [Import circles, and where rival laws live](layout.md)
 - [Declared ranges, and guards that no node can lift (bugs 1147 and 1148)](declared-ranges.md)
 - [Clients measure their exits (bug 1150), and a standby yields a floating address (bug 1154)](measured-exits.md)
 - [The host behind one door](host-door.md)
@@ -118,29 +144,30 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The seal](seal.md)
 - [Steering an exit's client by marks](steering-by-marks.md)
 - [Sealing an exit's traffic](sealing-exits.md)
-- [The extended data header](extended-header.md)
-- [A header that is enough for a relay](a-header-for-relays.md)
-- [Fast ends](fast-ends.md): joined UDP, longer batches, and why the egress stays as it is
-- [The program's size](program-size.md)
-- [The sealed data path, and a lab that cannot read it](the-sealed-data-path.md)
-- [The plane apart from its I/O](plane-and-back-ends.md)
-- [The node without I/O or a clock](node-without-io.md)
-- [A thread for each receive queue](a-thread-for-each-queue.md)
-- [A starved hub loses its tunnels (bug 507)](a-starved-hub.md)
-- [AES-256-GCM for data](aes.md)
-- [A large hub (bugs 273, 304 and 305)](a-large-hub.md)
+- [Owning the seal (bugs 1149, 1156 and 1157)](owning-the-seal.md)
+- [Bypassing an exit is explicit](explicit-bypass.md)
+- [How an exit knows that its clients have a way out](an-exits-way-out.md)
+- [Leaks when another program flushes what Neap wrote (bug 640)](both-defences-down.md)
+- [What the seal cannot tell apart](what-the-seal-cannot-tell.md)
+- [The last leaks: swap, a stale seal, and a dead branch's lap](the-last-leaks.md)
+
+## Restarts and operating
+
+- [A restart that loses nothing](restarts.md)
+- [Changing and questioning a running daemon](operating.md)
 - [The restart gate on a late host (bug 480)](a-late-hosts-gate.md)
 - [A dead peer at the restart gate (bugs 700 to 703)](a-dead-peer-at-the-gate.md)
 - [Data that is read after a goodbye (bug 703)](data-behind-a-goodbye.md)
-- [AF_XDP and polling](af-xdp.md)
-- [Relaying in the kernel](relaying-in-the-kernel.md)
-- [A stand-in for a late host](a-stand-in-for-a-late-host.md)
-- [A thousand sealed daemons](a-thousand-sealed-daemons.md)
-- [Hop messages](hop-messages.md)
-- [Relaying in the driver, in place of AF_XDP](native-xdp.md)
-- [Bug 1414: late repeats and the next tunnel](bugs/bug-1414-late-repeats-blame-the-next-tunnel.md)
-- [One signed policy](signed-policy.md)
+- [A new user's mistakes (bugs 825 and 826)](first-mistakes.md)
+- [The last leads on answers and tunnels](leads-of-answers-and-tunnels.md)
+
+## The code and the manual
+
+- [Import circles, and where rival laws live](layout.md)
+- [The program's size](program-size.md)
+- [The node without I/O or a clock](node-without-io.md)
 - [A manual in five parts](manual.md)
+- [The known issues, by cause](known-issues-by-cause.md)
 
 ## Testing
 
@@ -158,7 +185,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Shaping tunnels in user space](lab-shaper.md)
 - [The cost of a hop in the lab](cost-of-a-hop.md)
 - [One scenario on many machines](many-machines.md)
-- [Bugs 655 to 660: tenants and `neap sla`, tried by someone who built neither](bugs/bug-655-660-tenants-and-sla-under-test.md)
 - [A test for each known issue](tests-of-known-issues.md)
 - [The tests of whole nodes, on other seeds](whole-nodes-on-other-seeds.md)
 
@@ -185,6 +211,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The figures of 4e715d1, and others that the manual carried](figures-of-4e715d1.md)
 - [Sites of leaves on real daemons](worlds-on-real-daemons.md)
 - [The figures of 0.4.0 on real daemons](figures-of-0.4.0.md)
+- [The figures of later builds beside 0.4.0](figures-beside-0.4.0.md)
 - [Why runs of a thousand daemons are invalid](a-thousand-daemons-late-shapers.md)
 
 ## Designs that were replaced

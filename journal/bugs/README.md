@@ -25,6 +25,9 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 | partly fixed | [302](../invisible-load.md), [305](../a-large-hub.md), [397](../sealing-exits.md), [402, 404 and 406](../dark-tunnels.md), [507](../a-starved-hub.md), [703](../data-behind-a-goodbye.md) |
 
 [The leads on answers and tunnels](../leads-of-answers-and-tunnels.md) says what became of those.
+
+These entries deal with further bugs:
+
 - [Owning the seal (bugs 1149, 1156 and 1157)](../owning-the-seal.md)
 - [The last leaks: swap, a stale seal, and a dead branch's lap](../the-last-leaks.md)
 - [A limit on size, lost batches and a dead IP version (bugs 1168, 1169, 1174 and 1178)](../tunnels-that-fail-in-part.md)
@@ -37,3 +40,9 @@ Most bugs from 280 to 845 are in the entry of the design that dealt with them. T
 - [A policer on a lossy line passed for a shared queue (bug 845)](bug-845-a-lossy-policer.md)
 - [The figures of later builds beside 0.4.0](../figures-beside-0.4.0.md)
 - [A trunk that is not relieved (bug 846)](../a-trunk-that-is-not-relieved.md)
+- [A relay in a crash loop, and a paused clock](bug-1165-a-relay-in-a-crash-loop.md)
+- [Bug 1167: flows that are larger than any line](bug-1167-flows-larger-than-any-line.md)
+- [Bug 1163: a relay that zeroes bytes](bug-1163-relay-that-zeroes-bytes.md)
+- [Bugs 515 to 518: a connection that backs off, and wrong figures from the far end](bug-515-connection-backs-off-on-a-dark-path.md)
+- [Bug 1414: late repeats and the next tunnel](bug-1414-late-repeats-blame-the-next-tunnel.md)
+- [Bugs 655 to 660: tenants and `neap sla`, tried by someone who built neither](bug-655-660-tenants-and-sla-under-test.md)
