@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use neap_api::control::Answer;
@@ -11,14 +11,16 @@ use neap_core::{ErrandId, MAX_REPLY};
 use neap_history::Archive;
 use neap_history::sla::Shares;
 use neap_node::HistoryQuestion;
+use neap_sys::thread_time;
 
 use crate::copier;
 use crate::inbox::Inbox;
 
 /// The questions that may wait for the thread.
 const MOST_WAITING: usize = 16;
-/// After reading for another node, the thread reads nothing for this many times as long. So no asker can keep a core busy.
-const REST_FACTOR: u32 = 3;
+/// After reading for another node, the thread reads nothing for this many times the processor time that it took. So no asker
+/// can keep a core busy, while a host that is slow for other reasons is not made slower still.
+const REST_FACTOR: u64 = 3;
 
 /// Where an answer goes.
 pub enum ReplyTo {
@@ -61,7 +63,7 @@ impl HistoryReader {
                 if !matches!(&question, HistoryQuestion::Sla(it) if shares.has(&it.question)) {
                     thread::sleep(rested.saturating_duration_since(Instant::now()));
                 }
-                let (began, is_local) = (Instant::now(), matches!(reply_to, ReplyTo::Client(_)));
+                let (began, is_local) = (thread_time(), matches!(reply_to, ReplyTo::Client(_)));
                 let answer = match question {
                     HistoryQuestion::Recall(recall, present) => {
                         history.recall(&recall, &present, if is_local { usize::MAX } else { MAX_REPLY })
@@ -71,7 +73,8 @@ impl HistoryReader {
                 };
                 reply_to.send(answer, &answered);
                 if !is_local {
-                    rested = rested.max(Instant::now() + began.elapsed() * REST_FACTOR);
+                    let rest = (thread_time() - began) * REST_FACTOR;
+                    rested = rested.max(Instant::now() + Duration::from_micros(rest.0));
                 }
             }
         };

@@ -126,9 +126,11 @@ impl Shares {
         let rest = whole.get(bytes.start..).unwrap_or_default();
         let bytes = Packed(rest[..rest.len().min(bytes.len()).min(LARGEST_PART)].into());
         let part = Part { bytes, length: whole.len(), checksum: crc32fast::hash(whole) };
-        // An answer of one part makes way at once, so that gateways' frequent questions displace no other.
+        // An answer that has left whole is the next to make way, so that gateways' frequent questions displace no other.
+        // It stays until then, as its asker may have stopped waiting for this reply and asked again.
         if part.bytes.0.len() == part.length {
-            self.0.remove(place);
+            let whole = self.0.remove(place);
+            self.0.extend(whole);
         }
         Answer::SlaPart(Some(part))
     }

@@ -2,6 +2,8 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
+use neap_api::control::Answer;
+use neap_api::control::fleet_sla::{About, Question};
 use neap_api::control::sla::{OTHER, Query, Reason, Sla};
 use neap_core::Span;
 
@@ -363,4 +365,24 @@ fn a_member_that_leaves_within_its_first_minute_lacks_none_before_it() {
     let marks = Vec::from_iter(gateway.files.as_ref().unwrap().marks());
     let totals = gateway.share_of_copies("fra", &query, &marks).unwrap().totals;
     assert_eq!(super::rows::lacking_minutes(totals.sites.values()), 0);
+}
+
+#[test]
+fn an_answer_is_summed_up_once_however_often_it_is_asked_for_and_whatever_gateways_ask_meanwhile() {
+    let dir = tempfile::tempdir().unwrap();
+    let (store, mut shares) = (open(dir.path()), Shares::default());
+    run(&store, 0..5);
+    let query = Query { since: Some(at(0)), until: Some(at(10)), ..Query::default() };
+    let mut ask = |number, about| {
+        let question = Question { number, query: query.clone(), about };
+        let wanted = Wanted { site: "fra".into(), question, bytes: 0..usize::MAX };
+        let Answer::SlaPart(Some(part)) = shares.part(&store, &wanted) else { panic!("it is refused") };
+        assert_eq!(part.bytes.0.len(), part.length);
+        part.checksum
+    };
+    let first = ask(0, About::Own);
+    run(&store, 5..10);
+    (1..20).for_each(|number| _ = ask(number, About::Files(None)));
+    assert_eq!(ask(0, About::Own), first);
+    assert_ne!(ask(20, About::Own), first);
 }
