@@ -7,7 +7,7 @@ use neap_api::control::rules::Constraint;
 use neap_api::map::Tunnel;
 use neap_api::text::Plain;
 use neap_config::constraints;
-use neap_config::policy::Policy;
+use neap_config::policy::{Leg, Policy};
 use neap_core::NodeId;
 use neap_packet::TenantRules;
 
@@ -30,19 +30,53 @@ fn constraints_of(policy: Option<&Policy>) -> BTreeSet<Constraint> {
     policy.map(|it| constraints(&it.classes, &TenantRules::new(&it.tenants))).unwrap_or_default()
 }
 
+/// Whether the two may give some packet another rule, or some rule other nodes.
+fn differ_in_rules(held: &Policy, new: &Policy) -> bool {
+    let is_retagged = |&id: &NodeId| held.tags_of(id) != new.tags_of(id);
+    held.classes != new.classes
+        || held.tenants != new.tenants
+        || held.nodes.keys().any(is_retagged)
+        || held.pools.iter().filter_map(|it| it.ids().next()).any(|id| is_retagged(&id))
+}
+
 /// Whether some packet may be where the old policy allowed it, and the new one does not.
 pub fn may_tighten(held: Option<&Policy>, new: &Policy) -> bool {
     let Some(held) = held else { return false };
-    let (rules, is_retagged) =
-        (constraints_of(Some(new)), |&id: &NodeId| held.tags_of(id) != new.tags_of(id));
     let metered =
         |policy| Vec::from_iter(words(Some(policy)).into_iter().filter(|it| it.1.contains(&Some(true))));
-    !rules.is_empty()
-        && (held.classes != new.classes
-            || held.tenants != new.tenants
-            || held.nodes.keys().any(is_retagged)
-            || held.pools.iter().filter_map(|it| it.ids().next()).any(|id| is_retagged(&id))
-            || metered(held) != metered(new))
+    !constraints_of(Some(new)).is_empty() && (differ_in_rules(held, new) || metered(held) != metered(new))
+}
+
+/// A tunnel that an ingress with the `strict` policy counts on its ends to refuse, though with the `other` they would not.
+/// An ingress keeps off two nodes' tunnels by itself only if all are metered, as it cannot tell them apart in its map.
+fn left_to_its_ends(strict: &Policy, other: &Policy) -> Option<Leg> {
+    let has_never = constraints_of(Some(strict)).iter().any(|it| it.never_metered);
+    let (barred, is_metered) =
+        (strict.directory.as_ref()?.metered_pairs(), |it: &Leg| it.peer.metered == Some(true));
+    let mut beside = strict.legs(|_| true).filter(|it| {
+        has_never && is_metered(it) && !barred.contains(&[it.from.min(it.to), it.from.max(it.to)])
+    });
+    beside.find(|it| {
+        let is_same =
+            |old: &Leg| old.to == it.to && (old.peer.name == it.peer.name || old.peer.kind == it.peer.kind);
+        other.legs(|id| id == it.from).any(|old| is_same(&old) && !is_metered(&old))
+    })
+}
+
+/// While the new policy spreads, a packet's ingress may have one version and a relay the other. Says if the packet could
+/// then take a path that both forbid.
+fn mixing(held: &Policy, new: &Policy) -> Option<String> {
+    let tunnels = [(new, held), (held, new)].map(|(strict, other)| {
+        left_to_its_ends(strict, other).filter(|_| !constraints_of(Some(other)).is_empty())
+    });
+    let is_mixed = tunnels.iter().all(Option::is_some) || differ_in_rules(held, new);
+    let Leg { from, peer, .. } = tunnels.into_iter().flatten().next().filter(|_| is_mixed)?;
+    Some(format!(
+        "it changes whether the parallel tunnel `{}` of {} is metered, and more of the rules about paths, so while it spreads a \
+         packet could break both the old rules and the new; apply the changes one after the other",
+        Plain(&peer.name),
+        Plain(&new.nodes.get(&from)?.name)
+    ))
 }
 
 /// The tunnels that would work. Those between two nodes stay as they are now, unless the policy changes its words on them.
@@ -91,6 +125,7 @@ pub fn check(daemon: &dyn Daemon, survey: &Survey, new: &Policy, check: &mut Che
             )
         }));
     }
+    check.hazards.extend(held.and_then(|held| mixing(held, new)));
     let present = in_force(daemon, &survey.map, survey.status.id, check);
     let (former, mut coming) = (constraints_of(held), present.clone());
     coming.retain(|it, _| !former.contains(it) && (held.is_some() || it.within.is_empty()));

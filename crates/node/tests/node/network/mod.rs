@@ -115,6 +115,11 @@ impl Network {
         self.wires.iter_mut().find(|wire| (wire.from, wire.to) == (from, to)).unwrap()
     }
 
+    /// Both directions of the tunnel that was added last.
+    pub fn last_wires(&mut self) -> impl Iterator<Item = &mut Wire> {
+        self.wires.iter_mut().rev().take(2)
+    }
+
     pub fn lose_at_random(&mut self, from: usize, to: usize, share: f64) {
         let mut rng = ChaCha8Rng::seed_from_u64(self.rng.random());
         self.wire(from, to).drop_if(move |_| rng.random_bool(share));

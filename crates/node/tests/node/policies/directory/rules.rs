@@ -2,6 +2,7 @@
 //!
 //! Each kind of traffic has packets of its own sizes, by which it is known even when it is sealed, quoted or cut.
 
+mod parallel;
 mod seeded;
 
 use std::cell::RefCell;
@@ -367,12 +368,7 @@ fn a_relay_that_has_given_its_links_other_numbers_sends_no_bound_packet_astray()
     }
     it.fleet.network.reload(2);
     it.run_for(Span::secs(5));
-    // Packets that have waited catch up slowly, so these may be late. None may be lost.
-    let first = it.fleet.network[stream].sent.len();
-    it.run_for(Span::secs(2));
-    assert_eq!(it.fleet.network[stream].arrived.range(first..first + 100).count(), 100);
-    it.run_for(Span::secs(3));
-    assert_eq!(it.delivered(stream), 1.0, "they are still late");
+    assert_eq!(it.delivered(stream), 1.0);
 }
 
 #[test]
@@ -445,6 +441,34 @@ fn a_node_whose_only_neighbour_starts_from_an_old_disk_too_sends_nothing_by_the_
         it.run_for(Span::secs(10));
         assert!(it.fleet.network[stream].arrived.is_empty() && it.fleet.network.status(1).reachable == 2);
     }
+}
+
+/// To those two, all is as if theirs were the newest policy and the rest of the fleet dead, so they must route.
+#[test]
+fn two_neighbours_with_old_disks_keep_to_the_old_rule_only_until_one_hears_a_node_that_is_up_to_date() {
+    let [old, new] = [&[1, 2, 3][..], &[2, 3]].map(|eu| Places {
+        eu: eu.iter().copied().collect(),
+        metered: [].into(),
+        ..ways()
+    });
+    let mut it = Ruled::new(&[(1, 2, 5), (2, 3, 5)], false).start(&old);
+    let disk = it.fleet.network[1].disk.policy.clone();
+    assert!(it.apply(&new));
+    it.cut((2, 3));
+    for node in [1, 2] {
+        it.fleet.network.crash(node);
+        it.fleet.network[node].disk.policy.clone_from(&disk);
+        it.fleet.network.start(node);
+    }
+    it.wires.borrow_mut().in_force.push(old);
+    let stream = it.stream(Kind::Acme, 1, 2);
+    it.run_for(Span::secs(10));
+    assert_eq!(it.delivered(stream), 1.0);
+
+    it.wires.borrow_mut().cut.clear();
+    it.run_for(Span::secs(2));
+    it.wires.borrow_mut().in_force = vec![new];
+    assert_eq!(it.delivered(stream), 0.0);
 }
 
 #[test]
