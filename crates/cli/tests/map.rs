@@ -72,6 +72,18 @@ fn a_place_keeps_the_tunnels_that_never_came_up_unless_their_names_put_them_else
 }
 
 #[test]
+fn a_node_that_does_not_tell_its_version_is_given_only_a_bound() {
+    let mut fleet = fleet(&FOUR, []);
+    fleet.nodes.iter_mut().for_each(|it| it.config_version = Some("1".into()));
+    fleet.nodes[0].version = Some("0.5.0".into());
+    fleet.nodes[2].rules = None;
+    let tables = map::tables(&fleet);
+    for (name, version) in [("a ", "0.5.0"), ("b ", "after 0.4.1"), ("c ", "up to 0.4.1")] {
+        assert!(tables.lines().any(|it| it.trim().starts_with(name) && it.contains(version)), "{tables}");
+    }
+}
+
+#[test]
 fn hostile_names_stay_text_and_make_a_valid_scenario() {
     let (markup, escapes) = ("</title></style><script>\"'&", "\x1b[2J\n\u{202e}".repeat(7));
     let nodes = [(markup, markup), (markup, markup), (&escapes, &escapes), ("", "")];

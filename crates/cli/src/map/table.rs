@@ -32,7 +32,8 @@ pub(super) fn node_row(node: &Node) -> [String; 8] {
         (node.policy.as_ref().is_some_and(|it| it.version > 0 && !it.stored), "policy not stored"),
     ];
     // A relay of 0.4.1 takes the version out of an answer, but passes on a record that says that its node keeps rules.
-    let untold = node.rules.map(|_| "after 0.4.1").or(node.config_version.as_ref().map(|_| "0.4.1"));
+    // Nodes of 0.4.0 answer just as those of 0.4.1 do.
+    let untold = node.rules.map(|_| "after 0.4.1").or(node.config_version.as_ref().map(|_| "up to 0.4.1"));
     let config = or_dash(node.config_version.clone());
     let policy = or_dash(node.policy.as_ref().map(|it| it.version.to_string()));
     [
