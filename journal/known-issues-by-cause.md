@@ -2,8 +2,8 @@
 
 **The problem.** The page had 88 entries, one for each symptom that a test had shown. Most began with the symptom, so a user could not tell which concerned them, and many gave no remedy.
 
-**The choice.** Entries with one cause and one remedy became one issue, which says whom it concerns, what they see and what to do. An entry that only bounds one feature moved to that feature's page. That left 30. Dropping the rare ones was not an option, as each has a test or a run behind it.
-The page did not get shorter, since whole sentences and the remedies take the words that merging saved. None of the old entries was dropped as fixed. Their full text is in `docs/known-issues.md` of 8186ed0e.
+**The choice.** Entries with one cause and one remedy became one issue, which says whom it concerns, what they see and what to do. An entry that only bounds one feature moved to that feature's page. That left about 30. Dropping the rare ones was not an option, as each has a test or a run behind it.
+The page did not get shorter, since whole sentences and the remedies take the words that merging saved. The table says which old entries have been fixed. Their full text is in `docs/known-issues.md` of 8186ed0e.
 
 ## Where each entry went
 
@@ -72,7 +72,7 @@ The page did not get shorter, since whole sentences and the remedies take the wo
 | 61 | A restart of either end leaves about 5 s of its packets unknown to `neap sla` | `neap sla` leaves gaps around restarts, and among hundreds of nodes |
 | 62 | A restart loses a neighbour's packets if that neighbour stands still for over 0.9 s | A restart loses packets if a host or its disk stalls |
 | 63 | What no command has confirmed may miss the disk | The latest state can miss the disk |
-| 64 | One policy that both changes tags and meters one of two parallel tunnels | A policy that changes both tags and metering can break a rule while it spreads |
+| 64 | One policy that both changes tags and meters one of two parallel tunnels | Fixed by 5d2702a8: `neap apply` refuses such a policy. What `--force` does is a limit in `design/rules.md` |
 | 65 | A flow with `never` or `within` that has waited for a path stays late | Traffic with a rule recovers more slowly |
 | 66 | `neap drain` counts on room that a rule forbids | Traffic with a rule recovers more slowly |
 | 67 | A restart holds packets for half a second | A very large node holds packets longer when it restarts |
