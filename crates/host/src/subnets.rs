@@ -13,12 +13,14 @@ use neap_core::{MAX_PREFIXES, PrefixDigest, Record, Span, Time};
 use neap_packet::{Filter, is_default};
 use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::route::RouteType;
 
 use super::full_table;
 use super::interfaces::Interfaces;
 use super::mirror::{GONE_AFTER_DUMPS, LOCAL_TABLE, Mirror, Route};
 use super::netlink::{Netlink, family};
 use super::prefix::outwards;
+use super::route_message::place;
 use super::ways::{Found, Ways};
 use super::{rules, settings};
 use crate::memory::Memory;
@@ -134,6 +136,14 @@ impl Subnets {
         // An address may have been the source of a route on any interface.
         if matches!(notice, Message::DelAddress(_)) || self.mirror.is_put_in_doubt_by(notice) {
             self.invalidate();
+        }
+        // A floating address may come and go between two reviews. The host's answers from it must not pass for a translator's.
+        if let Message::NewRoute(route) = notice
+            && let Some((LOCAL_TABLE, address)) = place(route)
+            && route.header.kind == RouteType::Local
+            && self.scope.announce.contains(&address)
+        {
+            self.ways.note_held(address);
         }
         self.changed |= match notice {
             Message::NewRoute(_) | Message::DelRoute(_) | Message::Other(_) => {

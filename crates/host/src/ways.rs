@@ -85,6 +85,12 @@ impl Ways {
         reached.filter(|it| !self.local.contains(it))
     }
 
+    /// The whole network has just been the host's own, though no review may get to see that.
+    pub fn note_held(&mut self, network: IpNet) {
+        self.best.insert(network, Way::Direct);
+        self.held.insert(network);
+    }
+
     fn learn(&mut self, network: IpNet, found: &Found) {
         let routes = || found.routes.iter().map(|it| &it.0);
         let wider = routes().filter(|route| is_wider(route, network));

@@ -432,3 +432,13 @@ fn a_standby_that_has_never_held_a_floating_address_leaves_it_to_the_holder() {
         }
     }
 }
+
+#[test]
+fn an_address_that_the_host_had_only_for_a_moment_is_withdrawn() {
+    let _together = together();
+    let world = World::pair("announce = ['10.77.0.99']", "");
+    world.pause(1);
+    world.run(1, "ip address add 10.77.0.99/32 dev lo && ip address delete 10.77.0.99/32 dev lo");
+    world.signal(1, Signal::SIGCONT);
+    world.until("it is withdrawn", || world.status(1).is_some_and(|it| it.suspended.len() == 1));
+}
