@@ -6,7 +6,7 @@ use std::fs;
 use std::net::UdpSocket;
 
 use jiff::{SignedDuration, Timestamp};
-use neap_api::control::history::Event;
+use neap_api::control::history::{Event, History};
 use neap_cli::history::journey::Journey;
 use nix::sys::signal::Signal;
 
@@ -82,9 +82,21 @@ fn the_history_follows_an_address_that_has_moved_and_a_peer_that_was_renamed() {
 #[test]
 fn the_history_names_what_a_restart_hides() {
     let _together = together();
-    let mut world = network();
-    let time = incident(&world);
-    restart(&mut world, 1);
+    // On a busy machine the first metric of a route may be high. Its fall makes an entry, and the restart then hides no way.
+    let hides_the_way = |_| {
+        let mut world = network();
+        let time = incident(&world);
+        restart(&mut world, 1);
+        let History { entries, .. } =
+            serde_json::from_str(&world.neap(1, "history --all --local --json node3")).unwrap();
+        let mut first_run = entries.iter().map(|it| &it.event).take_while(|it| **it != Event::Stopped);
+        if first_run.any(|it| matches!(it, Event::Route { .. })) {
+            world.until("the drain is still told", || blames_drain(&journey(&world, &time)));
+            return None;
+        }
+        Some((world, time))
+    };
+    let (mut world, time) = (0..10).find_map(hides_the_way).expect("the route always has an entry");
     assert_gap(&world, &time, "node1", "which way");
     restart(&mut world, 2);
     assert_gap(&world, &time, "node2", "no history from before");
