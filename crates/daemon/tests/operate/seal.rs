@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::leaks::{LAN_HOSTS, gateways};
+use crate::world::await_addresses;
 use crate::{NEAP, Process, World, together};
 
 const LAN: &str = "announce = ['10.60.1.0/24', 'fd60:0:1::/64']";
@@ -30,6 +31,7 @@ pub fn sh(namespace: &Namespace, script: &str) -> String {
     let script = format!("PATH=$PATH:/usr/sbin:/sbin; set -e; {script}");
     let output = namespace.within(|| Ok(Command::new("sh").args(["-c", &script]).output()?)).unwrap();
     assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
+    await_addresses(namespace, &script);
     String::from_utf8(output.stdout).unwrap()
 }
 
@@ -62,8 +64,9 @@ pub fn guest(world: &World, node: usize) -> Namespace {
     sh(
         &guest,
         "ip link set eth0 up; ip address add 10.61.0.9/24 dev eth0; ip address add fd61::9/64 dev eth0 nodad
-        ip route add default via 10.61.0.1; ip route add default via fd61::1; ping -c1 -w9 10.61.0.1; ping -c1 -w9 fd61::1",
+        ip route add default via 10.61.0.1; ip route add default via fd61::1",
     );
+    sh(&guest, "ping -c1 -w9 10.61.0.1; ping -c1 -w9 fd61::1");
     guest
 }
 

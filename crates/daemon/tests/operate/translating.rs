@@ -166,9 +166,9 @@ fn so_is_one_from_behind_the_default_gateway_whom_the_host_only_masquerades() {
     sh(
         &wire.far_end,
         "ip address add 20.0.0.1 dev world; ip address add 2a00::1 dev world nodad
-        ip route add default via 192.0.2.1; ip route add default via 2001:db8::1
-        ping -c1 -w9 -I 20.0.0.1 10.9.0.1; ping -c1 -w9 -I 2a00::1 fd00:9::1",
+        ip route add default via 192.0.2.1; ip route add default via 2001:db8::1",
     );
+    sh(&wire.far_end, "ping -c1 -w9 -I 20.0.0.1 10.9.0.1; ping -c1 -w9 -I 2a00::1 fd00:9::1");
 }
 
 #[test]

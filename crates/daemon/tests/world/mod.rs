@@ -18,6 +18,7 @@
 #![allow(dead_code)]
 
 use std::fs;
+use std::net::Ipv6Addr;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio, exit};
 use std::time::{Duration, Instant};
@@ -38,6 +39,37 @@ ctor::declarative::ctor! {
         if let Side::Outside(code) = neap_sandbox::enter().unwrap() {
             exit(code.into());
         }
+    }
+}
+
+/// Waits until the IPv6 addresses that a script has added with `nodad`, or to `lo`, can be reached. The kernel leaves that
+/// to one worker for all namespaces, which may be seconds behind as it queues for the routing lock.
+pub fn await_addresses(namespace: &Namespace, script: &str) {
+    if !script.contains("address add") && !script.contains("address replace") {
+        return;
+    }
+    let words = script.split(|it: char| !it.is_ascii_alphanumeric() && it != ':');
+    let named = words.filter_map(|it| it.parse::<Ipv6Addr>().ok());
+    let named = Vec::from_iter(named.map(|it| format!("{:032x}", it.to_bits())));
+    let table = |name| {
+        let text = namespace.within(|| Ok(fs::read_to_string(format!("/proc/thread-self/net/{name}"))?));
+        Vec::from_iter(
+            text.unwrap().lines().map(|it| Vec::from_iter(it.split_whitespace().map(String::from))),
+        )
+    };
+    let has = |flags: &str, flag| u32::from_str_radix(flags, 16).unwrap() & flag != 0;
+    let start = Instant::now();
+    while !named.is_empty() {
+        let mut awaited = table("if_inet6");
+        awaited.retain(|it| named.contains(&it[0]) && (has(&it[4], libc::IFA_F_NODAD) || it[5] == "lo"));
+        for route in table("ipv6_route").iter().filter(|it| has(&it[8], libc::RTF_LOCAL)) {
+            awaited.retain(|it| (&it[0], &it[5]) != (&route[0], &route[9]));
+        }
+        if awaited.is_empty() {
+            return;
+        }
+        assert!(start.elapsed() < Duration::from_secs(30), "{awaited:?} have no local route after {script}");
+        std::thread::sleep(Duration::from_millis(5));
     }
 }
 
@@ -217,7 +249,10 @@ impl World {
     }
 
     pub fn run(&self, node: usize, script: &str) -> String {
-        self.attempt(node, script).unwrap_or_else(|output| panic!("node {node}: {script}\n{output}"))
+        let output =
+            self.attempt(node, script).unwrap_or_else(|output| panic!("node {node}: {script}\n{output}"));
+        await_addresses(&self.namespaces[node - 1], script);
+        output
     }
 
     pub fn try_neap(&self, node: usize, command: &str) -> Result<String, String> {
