@@ -92,13 +92,15 @@ impl World {
 
     /// Has a node's routes leave one tunnel, and then gives it back. Delays here are noise, so routes stay where they are.
     fn route_without(&self, node: usize, interface: &str) {
-        let is_up =
-            || self.peers(node).iter().any(|it| it.interface == interface && it.state == PeerState::Up);
+        let is_up = |node, interface: &str| {
+            self.peers(node).iter().any(|it| it.interface == interface && it.state == PeerState::Up)
+        };
+        let far = interface.strip_prefix("to").unwrap().parse().unwrap();
         self.run(node, &format!("ip link set {interface} down"));
-        self.until("it is down", || !is_up());
+        self.until("it is down", || !is_up(node, interface));
         self.converge();
         self.run(node, &format!("ip link set {interface} up"));
-        self.until("it is up again", is_up);
+        self.until("both ends are up again", || is_up(node, interface) && is_up(far, &format!("to{node}")));
     }
 
     /// Has the node forget what a reachable one withdraws, once it has heard of that.
