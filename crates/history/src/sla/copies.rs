@@ -199,7 +199,7 @@ impl Store {
             // A member that fell silent while it was sending may have sent more than its last record has.
             let lacking = totals.sites.values().filter_map(|it| it.lacking.get(&Reason::Restart));
             let was_cut_short = !has_left && lacking.flat_map(|it| it.iter()).any(|it| it == last);
-            totals.excuse_downtime(|minute| minute <= first || minute == last && !was_cut_short);
+            totals.excuse(Reason::Down, |minute| minute <= first || minute == last && !was_cut_short);
             sum.totals.add_beside(totals);
         }
         Ok(sum)

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use jiff::Timestamp;
 use neap_api::control::Answer;
-use neap_api::control::sla::{Lacking, Query, Sla};
+use neap_api::control::sla::{Lacking, Query, Reason, Sla};
 
 use super::Store;
 use super::files::{self, Reader};
@@ -96,7 +96,9 @@ impl Store {
             BTreeSet::from_iter(in_span.map(|(site, _)| site.as_str()))
         });
         let only = Only { sites, tenant: query.tenant.as_deref() };
-        let totals = self.sum(&mut reader, &recent, minutes.clone(), &only);
+        let mut totals = self.sum(&mut reader, &recent, minutes.clone(), &only);
+        // A summary by version 0.4.1 does not say which of its hour's minutes had traffic.
+        totals.excuse(Reason::TenantsMixed, |minute| minute < first_recorded);
         let last = minutes.end - 1;
         let ends_on_a_record =
             self.sum(&mut Reader::default(), &recent, last..last + 1, &Only::default()).rows > 0;

@@ -79,7 +79,7 @@ impl Store {
         if totals.rows > MOST_ROWS {
             totals.lack("", Reason::TooMany, minutes.start);
         }
-        totals.excuse_downtime(|minute| minute <= first_recorded);
+        totals.excuse(Reason::Down, |minute| minute <= first_recorded);
         let mark = self.files.as_ref().and_then(|it| it.mark(totals.rows > 0));
         let has_copies = self.files.as_ref().is_some_and(|it| it.marks().next().is_some());
         Ok(Share { mark, has_copies, site: site.into(), totals, minutes, first_recorded, awaited_since })

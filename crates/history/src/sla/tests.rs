@@ -235,6 +235,25 @@ fn a_minute_without_a_daemon_makes_the_loss_of_an_hour_unknown_and_not_that_of_t
     assert_eq!(rows.map(|it| it.longest_gap_ms), [Some(0.0), None, None]);
 }
 
+/// As version 0.4.0 wrote it, with nothing behind the record.
+fn old_frame(record: &record::Record) -> Vec<u8> {
+    let body = miniz_oxide::deflate::compress_to_vec(&postcard::to_stdvec(record).unwrap(), 3);
+    let [length, checksum] = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
+    [&b"NSLA\x01"[..], &length, &checksum, &body].concat()
+}
+
+#[test]
+fn an_old_summary_casts_no_doubt_on_the_minutes_before_the_first_record() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    run(&store, 57..70);
+    let file = store.files.as_ref().unwrap().summary(HOUR);
+    let summary = records(&fs::read(&file).unwrap()).next().unwrap();
+    fs::write(file, old_frame(&summary)).unwrap();
+    let query = Query { since: Some(at(0)), until: Some(at(70)), ..Query::default() };
+    assert_eq!(store.share("fra", &query).unwrap().lacking()[&Reason::TenantsMixed], 3);
+}
+
 /// 0.4.0 marked such a minute, and did not count the packets that had no report.
 #[test]
 fn a_minute_in_which_version_0_4_0_restarted_proves_no_loss() {
@@ -243,10 +262,7 @@ fn a_minute_in_which_version_0_4_0_restarted_proves_no_loss() {
     run(&store, 0..9);
     let mut record = records(include_bytes!("version-1.minutes")).nth(7).unwrap();
     record.totals.lack("lon", Reason::Restart, record.minute);
-    let body = miniz_oxide::deflate::compress_to_vec(&postcard::to_stdvec(&record).unwrap(), 3);
-    let [length, checksum] = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
-    let frame = [&b"NSLA\x01"[..], &length, &checksum, &body].concat();
-    fs::write(store.files.as_ref().unwrap().minutes(HOUR), frame).unwrap();
+    fs::write(store.files.as_ref().unwrap().minutes(HOUR), old_frame(&record)).unwrap();
     let Sla { rows, lacking, .. } = ask(&store, 7..8);
     assert_eq!((rows[0].packets, lacking[0].reason), (100, Reason::Restart));
     assert_ne!(rows[0].most_loss, Some(0.0));

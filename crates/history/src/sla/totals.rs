@@ -177,11 +177,14 @@ impl Totals {
         }
     }
 
-    /// These minutes are not lacking for the daemon's not having run.
-    pub fn excuse_downtime(&mut self, is_excused: impl Fn(i64) -> bool) {
-        let Some(all) = self.sites.get_mut("") else { return };
-        let down = all.lacking.remove(&Reason::Down).unwrap_or_default();
-        down.iter().filter(|&it| !is_excused(it)).for_each(|minute| self.lack("", Reason::Down, minute));
+    /// These minutes are not lacking for this reason.
+    pub fn excuse(&mut self, reason: Reason, is_excused: impl Fn(i64) -> bool) {
+        for site in self.sites.values_mut() {
+            let minutes = site.lacking.remove(&reason).unwrap_or_default();
+            for minute in minutes.iter().filter(|&it| !is_excused(it)) {
+                site.lacking.entry(reason).or_default().extend([minute]);
+            }
+        }
     }
 
     pub fn has_tenants(&self) -> bool {
