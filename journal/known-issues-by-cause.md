@@ -122,6 +122,7 @@ These were known from runs, and missing from the page. One more, that `--config`
 | finding | where it is |
 |---|---|
 | Behind a shaper of 500 Mbit/s on saturated cores, the case of bug 1158 loses 20 to 30%. It passes at 5, 50 and 200. | the misjudged capacity |
+| A socket that is bound to the uplink leaks packets for the host's own overlay address (bug 1681). | its own issue |
 | `tidewell-churn` had an outage of 1.66 s. | slow repair |
 | `tidewell-faults` with rules flapped and herded on one seed of three. | traffic with a rule |
 | Idle tunnels without `bind` change their address behind a balanced default route (bug 1180). | one provider's failure |
