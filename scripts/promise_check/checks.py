@@ -26,7 +26,7 @@ def repair(record: Record) -> Findings:
             apart.append((w.PARTITION, w.PARTITION + w.FAULT_LASTS))
         if "d3" in (flow.sender, flow.receiver):
             apart.append((w.SLEEPER_DIES, w.SLEEPER_RETURNS))
-        dark = gaps(flow, trace)
+        dark = gaps(flow, trace, w.END)
         for cut, mended in apart:
             dark = [(a, b) for x, y in dark for a, b in [(x, min(y, cut)), (max(x, mended), y)] if a < b]
         worst.append((*max((end - start, start) for start, end in dark), str(flow)))
@@ -55,22 +55,26 @@ def lossless_upgrade(record: Record) -> Findings:
             yield none_lost(flow, lost(trace, w.UPGRADE, w.QUIET[0]))
 
 
-def no_herding(record: Record) -> Findings:
+def no_herding(record: Record, quiet: tuple[int, int] = w.QUIET) -> Findings:
     """Under steady load that needs detours, no flow loses over 1% in three spells of a minute"""
     for flow, trace in record.of("heavy"):
-        counts = [len(lost(trace, start, start + 10)) for start in range(*w.QUIET, 10)]
+        counts = [len(lost(trace, start, start + 10)) for start in range(*quiet, 10)]
         bad = [count > w.HERDING_LOSS * 10 * flow.pps for count in counts]
         yield all(sum(bad[at : at + 6]) < w.HERDING_SPELLS for at in range(len(bad))), f"{flow} lost {counts}"
+
+
+def goes_first(flow: w.Flow, trace: Trace, span: tuple[int, int]) -> tuple[bool, str]:
+    delays, losses = delays_ms(trace, *span), len(lost(trace, *span))
+    queue = percentile(delays, 0.99) - percentile(delays, 0)
+    held = queue <= w.GAME_QUEUE_MS and losses <= w.GAME_LOSS * len(delays)
+    return held, f"{flow}: p99 {queue:.1f} ms over the least, {losses} lost"
 
 
 def games_first(record: Record) -> Findings:
     """A game keeps its delay and its packets on tunnels that TCP or heavy UDP fills"""
     for flow, trace in record.of("game"):
         if not flow.roomy:
-            delays, losses = delays_ms(trace, *w.QUIET), len(lost(trace, *w.QUIET))
-            queue = percentile(delays, 0.99) - percentile(delays, 0)
-            held = queue <= w.GAME_QUEUE_MS and losses <= w.GAME_LOSS * len(delays)
-            yield held, f"{flow}: p99 {queue:.1f} ms over the least, {losses} lost"
+            yield goes_first(flow, trace, w.QUIET)
 
 
 def protection(record: Record) -> Findings:
@@ -171,6 +175,6 @@ def sla_times(record: Record) -> Findings:
             met = percentile(delays_ms(trace), share)
             held = abs(row[key] - met) <= w.SLA_MS[key] + w.SLA_ROUNDING * row[key]
             yield held, f"{flow} {key} {met:.1f}, it says {row[key]:.1f}"
-        gap, said = max(end - start for start, end in gaps(flow, trace)) * 1e3, row["longest_gap_ms"]
+        gap, said = max(end - start for start, end in gaps(flow, trace, w.END)) * 1e3, row["longest_gap_ms"]
         admitted = parted and said < gap
         yield admitted or abs(said - gap) <= w.SLA_GAP_MS, f"{flow} gap {gap:.0f} ms, it says {said:.0f}"

@@ -12,7 +12,7 @@ from typing import TypedDict
 
 from .host import be_punctual, lateness, namespace, sleep_until
 from .wire import MARK
-from .workload import END, FLOWS, STREAMS, Flow, address, first_port
+from .workload import Flow, Workload
 
 SO_TIMESTAMPNS, IP_FREEBIND = 35, 15
 BLOCK = 4096
@@ -31,31 +31,31 @@ def payload(place: int, number: int, size: int) -> bytes:
     return head + shake_128(head).digest(size - len(head))
 
 
-def ends(flow: Flow, kind: int, port: int) -> tuple[socket.socket, socket.socket]:
+def ends(w: Workload, flow: Flow, kind: int, port: int) -> tuple[socket.socket, socket.socket]:
     def bound(node: str, network: str) -> socket.socket:
         with namespace(node):
             end = socket.socket(type=kind)
         end.setsockopt(socket.IPPROTO_IP, IP_FREEBIND, 1)
-        end.bind((address(node, network), port))
+        end.bind((w.address(node, network), port))
         return end
 
     return bound(flow.sender, flow.source), bound(flow.receiver, flow.destination)
 
 
-def play_udp(zero: float, seed: int) -> dict[str, object]:
+def play_udp(w: Workload, zero: float, seed: int) -> dict[str, object]:
     be_punctual()
     draw = random.Random(seed)
-    traces = [Trace(sent=[], got=[], errors=[]) for _ in FLOWS]
-    pairs = [ends(flow, socket.SOCK_DGRAM, first_port(flow.kind) + place) for place, flow in enumerate(FLOWS)]
+    traces = [Trace(sent=[], got=[], errors=[]) for _ in w.FLOWS]
+    pairs = [ends(w, flow, socket.SOCK_DGRAM, w.first_port(flow.kind) + place) for place, flow in enumerate(w.FLOWS)]
     places = {receiver: place for place, (_, receiver) in enumerate(pairs)}
     for receiver in places:
         receiver.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-    turns = sorted((flow.start + draw.random() / flow.pps, place) for place, flow in enumerate(FLOWS))
+    turns = sorted((flow.start + draw.random() / flow.pps, place) for place, flow in enumerate(w.FLOWS))
     late = []
-    while (now := time.time() - zero) < END + 5:
+    while (now := time.time() - zero) < w.END + 5:
         if turns and turns[0][0] <= now:
             due, place = heapq.heappop(turns)
-            (sender, receiver), flow, sent = pairs[place], FLOWS[place], traces[place]["sent"]
+            (sender, receiver), flow, sent = pairs[place], w.FLOWS[place], traces[place]["sent"]
             data = payload(place, len(sent), flow.size)
             late.append(now - due)
             sent.append(time.time() - zero)
@@ -63,29 +63,29 @@ def play_udp(zero: float, seed: int) -> dict[str, object]:
                 sender.sendto(data, socket.MSG_DONTWAIT, receiver.getsockname())
             except OSError:
                 traces[place]["errors"].append("refused")
-            if due + 1 / flow.pps < END:
+            if due + 1 / flow.pps < min(flow.stop, w.END):
                 heapq.heappush(turns, (due + 1 / flow.pps, place))
         wait = max(0, zero + turns[0][0] - time.time()) if turns else 0.1
         for receiver in select.select(places, [], [], wait)[0]:
             data, notes, _, _ = receiver.recvmsg(2000, 64)
             place, number = places[receiver], int.from_bytes(data[:4], "big")
             seconds, nanoseconds = struct.unpack("ll", notes[0][2])
-            if data == payload(place, number, FLOWS[place].size):
+            if data == payload(place, number, w.FLOWS[place].size):
                 traces[place]["got"].append((number, seconds - zero + nanoseconds / 1e9))
             else:
                 traces[place]["errors"].append("damaged")
     return {"traces": traces, "late": lateness(late)}
 
 
-def play_tcp(zero: float) -> list[Trace]:
-    traces = [Trace(sent=[], got=[], errors=[]) for _ in STREAMS]
+def play_tcp(w: Workload, zero: float) -> list[Trace]:
+    traces = [Trace(sent=[], got=[], errors=[]) for _ in w.STREAMS]
 
     def send(place: int, sender: socket.socket, listener: socket.socket) -> None:
-        sent, pace = traces[place]["sent"], STREAMS[place].pps
+        sent, pace = traces[place]["sent"], w.STREAMS[place].pps
         sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
         sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * BLOCK)
         sender.connect(listener.getsockname())
-        while (now := time.time() - zero) < END:
+        while (now := time.time() - zero) < w.END:
             sender.sendall(payload(place, len(sent), BLOCK))
             sent.append(now)
             if pace:
@@ -102,11 +102,11 @@ def play_tcp(zero: float) -> list[Trace]:
         traces[int(failure.thread.name)]["errors"].append(f"{failure.exc_value} at {time.time() - zero:.1f} s")
 
     threading.excepthook = note
-    pairs = [ends(stream, socket.SOCK_STREAM, 5000 + place) for place, stream in enumerate(STREAMS)]
+    pairs = [ends(w, stream, socket.SOCK_STREAM, 5000 + place) for place, stream in enumerate(w.STREAMS)]
     sleep_until(zero)
     for place, (sender, listener) in enumerate(pairs):
         listener.listen()
         for half in (receive, send):
             threading.Thread(target=half, args=(place, sender, listener), name=str(place), daemon=True).start()
-    sleep_until(zero + END + 10)
+    sleep_until(zero + w.END + 10)
     return traces

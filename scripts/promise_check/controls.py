@@ -62,8 +62,8 @@ CONTROLS: dict[Callable[[Record], checks.Findings], Forgery] = {
 }
 
 
-def forge_event(at: int, event: dict[str, Any], second: float) -> list[tuple[int, dict[str, Any]]]:
-    """Breaks each of the witness's promises. Its flows 0, 4 and 11 lead directly from a1, a2 and a4 to a3."""
+def forge_event(at: int, event: dict[str, Any], second: float, direct: int, relay: int) -> list[tuple[int, dict[str, Any]]]:
+    """Breaks each of the witness's promises. Its flows 0, 4 and `direct` have one hop, and `relay` could relay the last."""
     match event:
         case {"resumed": resumed}:
             return [(at, {"resumed": resumed | {"after": 0}})]
@@ -78,18 +78,18 @@ def forge_event(at: int, event: dict[str, Any], second: float) -> list[tuple[int
             return [(at + 300_000, event)]
         case {"got": {"flow": 4}} if 110 < second < 195:
             return [(at + 4_000, event)]
-        case {"got": {"flow": 11} as got} if 150 < second < 170:
+        case {"got": got} if got["flow"] == direct and 150 < second < 170:
             return [(at, {"got": got | {"relays": 1}})]
-        case {"hop": {"flow": 11, "ttl": 1} as hop} if 150 < second < 170:
-            return [(at, {"hop": hop | {"node": 0}}), (at, {"hop": hop | {"ttl": 2}})]
+        case {"hop": {"ttl": 1} as hop} if hop["flow"] == direct and 150 < second < 170:
+            return [(at, {"hop": hop | {"node": relay}}), (at, {"hop": hop | {"ttl": 2}})]
     return [(at, event)]
 
 
-def forge_witness(zero: float, directory: str) -> str:
+def forge_witness(zero: float, directory: str, direct: int = 11, relay: int = 0) -> str:
     Path(directory).mkdir()
     for file in Path("witness").iterdir():
         header, *events = map(json.loads, file.read_text().split("\n")[:-1])
-        forged = [line for at, event in events for line in forge_event(at, event, at / 1e6 - zero)]
+        forged = [line for at, event in events for line in forge_event(at, event, at / 1e6 - zero, direct, relay)]
         forged.sort(key=lambda line: line[0])
         Path(directory, file.name).write_text("".join(f"{json.dumps(line)}\n" for line in [header, *forged]))
     return directory

@@ -5,13 +5,15 @@ import random
 import signal
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
+from multiprocessing.process import BaseProcess
 
 from . import clients, wire, witness
 from . import workload as w
 from .controls import forge_witness
-from .fleet import Fleet
-from .host import longest_stall_ms, record_apart, sleep_until, store
+from .fleet import Daemons, Fleet
+from .host import longest_stall_ms, record_apart, shell, sleep_until, store
 
 WARM_UP_S = 12
 
@@ -58,7 +60,7 @@ def upgrade(fleet: Fleet, zero: float, order: list[str]) -> dict[str, float]:
     return upgraded
 
 
-def strike(fleet: Fleet, start: float, kind: str, nodes: list[list[str]]) -> None:
+def strike(fleet: Daemons, start: float, kind: str, nodes: list[list[str]]) -> None:
     sleep_until(start)
     if len(nodes) == 2:
         witness.note_fault(kind, start, start + w.FAULT_LASTS, sides=nodes)
@@ -93,30 +95,38 @@ def change_policy(fleet: Fleet, zero: float) -> list[object]:
     return reports
 
 
+def start_recorders(load: w.Workload, zero: float, seed: int, shape: Callable[[], object]) -> list[BaseProcess]:
+    # The shaper has a core to itself, or it would keep the daemons that it wakes waiting.
+    first, *others = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, [first])
+    shaper = record_apart("wire", shape)
+    os.sched_setaffinity(0, others)
+    return [
+        shaper,
+        *(record_apart(f"stall-{core}", partial(longest_stall_ms, core, zero, zero + load.END)) for core in others),
+        record_apart("udp", lambda: clients.play_udp(load, zero, seed)),
+        record_apart("tcp", lambda: clients.play_tcp(load, zero)),
+    ]
+
+
 def play(fleet: Fleet, witness_program: str, seed: int) -> None:
     draw = random.Random(seed)
     order, faults = draw.sample(w.NODES, len(w.NODES)), draw_faults(draw)
     outages = draw_outages(draw, faults)
-    tun = wire.build()
+    tun = wire.build(w, w.NODES, list(w.XDP))
+    shell(f"""ip -n b4 link add lan up type veth peer name lan-end
+        ip -n b4 link set lan-end up
+        ip -n b4 address add {w.address("b4", w.NEW_NETWORK)}/24 dev lan""")
     fleet.write(upgraded=False, policy=False)
     zero = time.time() + WARM_UP_S
-    # The shaper has a core to itself, or it would keep the daemons that it wakes waiting.
-    first, *others = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, [first])
-    recorders = [record_apart("wire", lambda: wire.shape(tun, zero, outages))]
-    os.sched_setaffinity(0, others)
-    recorders += [
-        *(record_apart(f"stall-{core}", partial(longest_stall_ms, core, zero, zero + w.END)) for core in others),
-        record_apart("udp", lambda: clients.play_udp(zero, seed)),
-        record_apart("tcp", lambda: clients.play_tcp(zero)),
-    ]
+    recorders = start_recorders(w, zero, seed, lambda: wire.shape(w, tun, zero, outages))
     for node in w.NODES:
         fleet.start(node, old=True)
     sleep_until(zero - 1)
     if any(fleet.ask(node, "status").get("reachable") != len(w.NODES) - 1 for node in w.NODES):
         raise OSError(f"the earlier release did not converge: {fleet.mishaps}")
     sleep_until(zero)
-    witnesses = witness.watch(witness_program)
+    witnesses = witness.watch(w, witness_program)
     upgraded = upgrade(fleet, zero, order)
 
     sleep_until(zero + w.FIRST_POLICY)

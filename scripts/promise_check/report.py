@@ -1,10 +1,20 @@
 """Judges the record in the working directory. `python3 -m promise_check.report` does so again after a run."""
 
 import sys
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import TypeVar
 
+from . import controls
 from . import workload as w
-from .controls import CONTROLS
+from .checks import Findings
 from .record import Record
+from .together import controls as together
+from .together.record import TappedRecord
+from .together.tap import TAPPED
+
+AnyRecord = TypeVar("AnyRecord", bound=Record)
+Forgeries = Mapping[Callable[[AnyRecord], Findings], Callable[[AnyRecord], object]]
 
 
 def doubts(record: Record) -> list[str]:
@@ -21,15 +31,15 @@ def doubts(record: Record) -> list[str]:
     return found
 
 
-def report() -> int:
-    record, failed, blind = Record(), [], []
+def judge(load: Callable[[], AnyRecord], forgeries: Forgeries[AnyRecord]) -> int:
+    record, failed, blind = load(), [], []
     for promise, (verdict, *evidence) in record.witness.items():
         print(f"{verdict}: {promise}, by the witness", *evidence, sep="\n")
         if verdict != "held":
             failed.append(promise)
         elif record.forged_witness[promise][0] != "BROKEN":
             blind.append(f"{promise} passed a forged record")
-    for check, forge in CONTROLS.items():
+    for check, forge in forgeries.items():
         findings = list(check(record))
         breaches = [f"  ! {text}" for held, text in findings if not held]
         examples = [f"    {text}" for held, text in findings if held][:3]
@@ -37,15 +47,21 @@ def report() -> int:
         if breaches:
             failed.append(check.__name__)
             continue
-        forge(forged := Record())
+        forge(forged := load())
         if all(held for held, _ in check(forged)):
             blind.append(f"{check.__name__} passed a forged record")
     invalid = doubts(record) + blind
-    total = len(record.witness) + len(CONTROLS)
+    total = len(record.witness) + len(forgeries)
     print(f"Seed {record.operator['seed']}: {total - len(failed)} of {total} held.", *failed, sep="\n  not: ")
     if invalid:
         print("INVALID:", "; ".join(invalid))
     return 2 if invalid else 1 if failed else 0
+
+
+def report() -> int:
+    if Path(TAPPED).exists():
+        return judge(TappedRecord, together.CONTROLS)
+    return judge(lambda: Record(w), controls.CONTROLS)
 
 
 if __name__ == "__main__":

@@ -8,16 +8,19 @@ import socket
 import struct
 import time
 from array import array
+from collections.abc import Callable
 
 from .host import be_punctual, lateness, shell
-from .workload import BUFFER_S, NEW_NETWORK, NODES, REPORTS_IN, TUNNELS, XDP, address, underlay
+from .workload import BUFFER_S, Workload
 
 MARK = b"in the clear"
 # For each direction of a tunnel, the spans of time in which it drops everything.
 Outages = dict[tuple[str, str], list[tuple[float, float]]]
+# It sees each packet that a node sends into a tunnel, with the time, and returns what the tunnel gets instead.
+Tap = Callable[[float, bytes], list[bytes]]
 
 
-def build() -> int:
+def build(w: Workload, nodes: list[str], xdp: list[str]) -> int:
     """Returns the TUN device through which this namespace passes all that the nodes send, by default routes too."""
     tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     tunsetiff, tun_without_header = 0x400454CA, 0x1001
@@ -27,37 +30,34 @@ def build() -> int:
         for device in all default shaper; do echo 0 >conf/$device/rp_filter; done
         ip link set shaper up txqueuelen 10000
         ip route add default dev shaper table 9""")
-    for node in NODES:
+    for node in nodes:
         shell(f"""ip netns add {node}
             ip link add to-{node} type veth peer name eth0 netns {node}
-            ip address add {underlay(node, 1)}/30 dev to-{node}
+            ip address add {w.underlay(node, 1)}/30 dev to-{node}
             ip link set to-{node} up
             ip rule add iif to-{node} table 9
-            ip -n {node} address add {underlay(node)}/30 dev eth0
+            ip -n {node} address add {w.underlay(node)}/30 dev eth0
             ip -n {node} link set lo up
             ip -n {node} link set eth0 up
-            ip -n {node} route add default via {underlay(node, 1)}""")
-    for node in XDP:
+            ip -n {node} route add default via {w.underlay(node, 1)}""")
+    for node in xdp:
         # A veth takes its peer's XDP frames only with GRO.
         shell(f"ethtool -K to-{node} gro on")
-    shell(f"""ip -n b4 link add lan up type veth peer name lan-end
-        ip -n b4 link set lan-end up
-        ip -n b4 address add {address("b4", NEW_NETWORK)}/24 dev lan""")
     return tun
 
 
-def shape(tun: int, zero: float, outages: Outages) -> dict[str, object]:
+def shape(w: Workload, tun: int, zero: float, outages: Outages, tap: Tap = lambda _, packet: [packet]) -> dict[str, object]:
     """Gives each tunnel its delay, queue and outages, and notes each overlay packet that is not encrypted."""
     be_punctual()
     lines = {
-        socket.inet_aton(underlay(a)) + socket.inet_aton(underlay(b)): (tunnel, outages.get((a, b), []))
-        for tunnel in TUNNELS
+        socket.inet_aton(w.underlay(a)) + socket.inet_aton(w.underlay(b)): (tunnel, outages.get((a, b), []))
+        for tunnel in w.TUNNELS
         for a, b in [(tunnel.a, tunnel.b), (tunnel.b, tunnel.a)]
     }
     free = dict.fromkeys(lines, float("-inf"))
     under_way: list[tuple[float, bytes]] = []
     late, leaks = array("f"), []
-    while (now := time.time() - zero) < REPORTS_IN:
+    while (now := time.time() - zero) < w.REPORTS_IN:
         if under_way and under_way[0][0] <= now:
             due, packet = heapq.heappop(under_way)
             os.write(tun, packet)
@@ -73,7 +73,8 @@ def shape(tun: int, zero: float, outages: Outages) -> dict[str, object]:
             leaks.append(f"{socket.inet_ntoa(packet[12:16])}>{socket.inet_ntoa(packet[16:20])} at {now:.2f} s")
         if (ends := packet[12:20]) in lines:
             tunnel, spans = lines[ends]
-            if free[ends] - now <= BUFFER_S and not any(start <= now < end for start, end in spans):
-                free[ends] = max(free[ends], now) + len(packet) * 8e-6 / tunnel.mbit
-                heapq.heappush(under_way, (free[ends] + tunnel.ms / 1e3, packet))
+            for each in tap(now, packet):
+                if free[ends] - now <= BUFFER_S and not any(start <= now < end for start, end in spans):
+                    free[ends] = max(free[ends], now) + len(each) * 8e-6 / tunnel.mbit
+                    heapq.heappush(under_way, (free[ends] + tunnel.ms / 1e3, each))
     return {"late": lateness(late), "packets": len(late), "leaks": leaks}

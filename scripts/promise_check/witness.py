@@ -1,21 +1,22 @@
-"""Runs neap-witness on the sixteen nodes of the four sites. It judges the five promises by traffic of its own."""
+"""Runs neap-witness on the nodes of the four large sites. It judges the five promises by traffic of its own."""
 
 import re
 import subprocess
 from pathlib import Path
 
 from .host import within
-from .workload import CORE, END, TUNNELS, address, underlay
+from .workload import Workload
 
 
-def watch(program: str) -> list[subprocess.Popen[bytes]]:
-    lines = [f"[[node]]\nname = '{n}'\noverlay = '{address(n)}'\nunderlay = '{underlay(n)}'" for n in CORE]
-    lines += [f"[[tunnel]]\na = '{t.a}'\nb = '{t.b}'\ntight = {str(t.tight).lower()}" for t in TUNNELS if t.b in CORE]
-    lines += ["[[udp]]\nto = ['a3', 'b3', 'c1', 'd4']\nbytes = 100\nper_second = 5"]
+def watch(w: Workload, program: str) -> list[subprocess.Popen[bytes]]:
+    lines = [f"[[node]]\nname = '{n}'\noverlay = '{w.address(n)}'\nunderlay = '{w.underlay(n)}'" for n in w.CORE]
+    tunnels = [t for t in w.TUNNELS if t.a in w.CORE and t.b in w.CORE]
+    lines += [f"[[tunnel]]\na = '{t.a}'\nb = '{t.b}'\ntight = {str(t.tight).lower()}" for t in tunnels]
+    lines += [f"[[udp]]\nto = {w.WITNESSED}\nbytes = 100\nper_second = 5"]
     Path("plan.toml").write_text("\n".join(lines))
-    command = [program, "watch", "plan.toml", "--out", "witness", "--seconds", str(END), "--node"]
+    command = [program, "watch", "plan.toml", "--out", "witness", "--seconds", str(w.END), "--node"]
     with open("witness.log", "a") as log:
-        return [subprocess.Popen([*within(node), *command, node], stdout=log, stderr=log) for node in CORE]
+        return [subprocess.Popen([*within(node), *command, node], stdout=log, stderr=log) for node in w.CORE]
 
 
 def note_fault(what: str, start: float, end: float, **nodes: object) -> None:

@@ -6,9 +6,12 @@ The node e1 is stolen, and f1 is a branch behind one narrow tunnel.
 
 from dataclasses import dataclass
 from itertools import combinations
+from math import inf
+from typing import Protocol
 
 CORE = [f"{site}{number}" for site in "abcd" for number in "1234"]
 NODES = [*CORE, "e1", "f1"]
+WITNESSED = ["a3", "b3", "c1", "d4"]
 XDP = {"a2": "both", "b3": "both", "c1": "both", "d4": "both", "c4": "send"}
 OWN, ACME, BOLT, NEW_NETWORK = "10.126.0", "10.1.0", "10.2.0", "172.16.0"
 
@@ -82,6 +85,7 @@ class Flow:
     source: str = ACME
     destination: str = ACME
     start: float = 0
+    stop: float = inf
 
     def __str__(self) -> str:
         return f"{self.kind} {self.sender}>{self.receiver}"
@@ -133,3 +137,19 @@ STREAMS = [
 
 def first_port(kind: str) -> int:
     return 20000 + 1000 * (CLASSES.index(kind) if kind in CLASSES else len(CLASSES))
+
+
+class Workload(Protocol):
+    """What the clients, the underlay and the witness need of this module, or of `together.workload`."""
+
+    CORE: list[str]
+    TUNNELS: list[Tunnel]
+    FLOWS: list[Flow]
+    STREAMS: list[Flow]
+    WITNESSED: list[str]
+    END: int
+    REPORTS_IN: int
+
+    def address(self, node: str, network: str = OWN) -> str: ...
+    def underlay(self, node: str, host: int = 2) -> str: ...
+    def first_port(self, kind: str) -> int: ...
