@@ -175,6 +175,8 @@ def sla_times(record: Record) -> Findings:
             met = percentile(delays_ms(trace), share)
             held = abs(row[key] - met) <= w.SLA_MS[key] + w.SLA_ROUNDING * row[key]
             yield held, f"{flow} {key} {met:.1f}, it says {row[key]:.1f}"
-        gap, said = max(end - start for start, end in gaps(flow, trace, w.END)) * 1e3, row["longest_gap_ms"]
+        gap = max(end - start for start, end in gaps(flow, trace, w.END)) * 1e3
+        # Beside lacking minutes no gap is called proven, but the one that was measured must still be the client's.
+        said = row["longest_gap_ms"] or row["measured_gap_ms"]
         admitted = parted and said < gap
         yield admitted or abs(said - gap) <= w.SLA_GAP_MS, f"{flow} gap {gap:.0f} ms, it says {said:.0f}"
