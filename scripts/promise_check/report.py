@@ -1,5 +1,6 @@
 """Judges the record in the working directory. `python3 -m promise_check.report` does so again after a run."""
 
+import gc
 import sys
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -59,6 +60,8 @@ def judge(load: Callable[[], AnyRecord], forgeries: Forgeries[AnyRecord]) -> int
 
 
 def report() -> int:
+    # A record has millions of objects and no cycles, so collecting would take most of the time.
+    gc.disable()
     if Path(TAPPED).exists():
         return judge(TappedRecord, together.CONTROLS)
     return judge(lambda: Record(w), controls.CONTROLS)

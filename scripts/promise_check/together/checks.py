@@ -186,11 +186,11 @@ def servers_join(record: TappedRecord) -> Findings:
         yield before > 0 and not after, f"{flow}: {before} before it left, {after} after"
 
 
-def sla_rows(record: TappedRecord) -> Iterator[tuple[str, list[Trace], dict[str, Any]]]:
+def sla_rows(record: TappedRecord, answer: dict[str, Any]) -> Iterator[tuple[str, list[Trace], dict[str, Any]]]:
     traces = defaultdict(list)
     for flow, trace in record.of("measured"):
         traces[w.site(flow.sender), w.site(flow.receiver), "acme" if flow.source == ACME else "bolt"].append(trace)
-    rows = record.operator["sla"].get("rows", [])
+    rows = answer.get("rows", [])
     by_key = {(row["from_site"], row["site"], row["tenant"]): row for row in rows if row["class"] == "measured"}
     for key, same in traces.items():
         yield "{}>{} {}".format(*key), same, defaultdict(lambda: None, by_key.get(key, {}))
@@ -198,10 +198,10 @@ def sla_rows(record: TappedRecord) -> Iterator[tuple[str, list[Trace], dict[str,
 
 def fleet_sla_counts(record: TappedRecord) -> Findings:
     """`neap sla --fleet` gives each tenant's loss within a tenth, or a range that holds it, also of a server that left"""
-    for name, traces, row in sla_rows(record):
+    for name, traces, row in sla_rows(record, record.operator["sla"]):
         sent, losses = sum(len(it["sent"]) for it in traces), sum(len(lost(it)) for it in traces)
         known, least, loss = row["packets"] or 0, row["lost"] or 0, losses / sent
-        held = (1 - w.SLA_UNKNOWN) * sent <= known <= sent and least <= losses
+        held = (1 - w.SLA_UNKNOWN) * sent <= known <= sent and least <= losses <= least + sent - known
         held &= bool(row["lacking_minutes"]) or known + (row["unknown_packets"] or 0) == sent
         held &= row["loss"] is None or abs(row["loss"] - loss) <= max(w.SLA_SHARE * loss, w.SLA_LOSS)
         held &= row["most_loss"] is None or loss <= row["most_loss"] + 1e-6
@@ -211,13 +211,31 @@ def fleet_sla_counts(record: TappedRecord) -> Findings:
 
 def fleet_sla_times(record: TappedRecord) -> Findings:
     """`neap sla --fleet` gives each tenant's delays, or a range that holds them"""
-    for name, traces, row in sla_rows(record):
+    for name, traces, row in sla_rows(record, record.operator["sla"]):
         delays = [delay for trace in traces for delay in delays_ms(trace)]
         met, said = percentile(delays, 0.5), row["p50_ms"] or 0
         yield abs(said - met) <= SLA_MS["p50_ms"] + SLA_ROUNDING * said, f"{name} p50 {met:.1f} ms, it says {said:.1f}"
         met, least, most = percentile(delays, 0.99), row["p99_ms"] or 0, row["most_p99_ms"] or float("inf")
         held = least > 0 and least * (1 - w.SLA_SHARE) <= met <= most * (1 + w.SLA_SHARE)
         yield held, f"{name} p99 {met:.1f} ms, it says {least:.1f} to {most:.1f}"
+
+
+def fleet_sla_proves(record: TappedRecord) -> Findings:
+    """What `neap sla --fleet` calls proven of a single minute is within a tenth of what the receivers saw"""
+    proven = 0
+    for start, answer in record.operator["minutes"]:
+        for name, traces, row in sla_rows(record, answer):
+            spans = [(start + edge, start + 60 - edge) for edge in (w.SLA_EDGE_S, -w.SLA_EDGE_S)]
+            if row["loss"] is not None:
+                proven += 1
+                least, most = (sum(len(lost(it, *span)) for it in traces) / row["packets"] for span in spans)
+                held = least * (1 - w.SLA_SHARE) - w.SLA_LOSS <= row["loss"] <= most * (1 + w.SLA_SHARE) + w.SLA_LOSS
+                yield held, f"{name} from {start:.0f} s lost {least:.2%} to {most:.2%}, it says {row['loss']:.2%}"
+            if row["most_p99_ms"] is not None and not row["lacking_minutes"]:
+                met = [percentile([ms for it in traces for ms in delays_ms(it, *span)], 0.99) for span in spans]
+                held = row["p99_ms"] * (1 - w.SLA_SHARE) <= max(met) and min(met) <= row["most_p99_ms"] * (1 + w.SLA_SHARE)
+                yield held, f"{name} from {start:.0f} s had a p99 of {max(met):.1f} ms, it says {row['p99_ms']:.1f}"
+    yield proven > 0, f"{proven} figures of loss were proven"
 
 
 def fleet_sla_admits(record: TappedRecord) -> Findings:

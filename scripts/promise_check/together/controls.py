@@ -44,8 +44,9 @@ def delay(kind: str, sender: str, ms: float) -> Forgery:
 
 def misstate(key: str, change: Callable[[float], float]) -> Forgery:
     def forge(record: TappedRecord) -> None:
-        for row in record.operator["sla"]["rows"]:
-            row[key] = change(row[key] or 0)
+        for answer in [record.operator["sla"], *(it for _, it in record.operator["minutes"])]:
+            for row in answer["rows"]:
+                row[key] = row[key] if row[key] is None else change(row[key])
 
     return forge
 
@@ -71,6 +72,7 @@ CONTROLS: dict[Callable[[TappedRecord], Findings], Forgery] = {
     checks.servers_join: deliver_last("stray"),
     checks.fleet_sla_counts: misstate("lost", lambda lost: lost + 1),
     checks.fleet_sla_times: misstate("p50_ms", lambda ms: ms + 4),
+    checks.fleet_sla_proves: misstate("loss", lambda loss: loss + 0.001),
     checks.fleet_sla_admits: lambda record: record.operator["partial sla"].update(unheard=[]),
     nothing_leaks: lambda record: record.wire["leaks"].append("forged"),
     daemons_last: lambda record: record.operator["mishaps"].append("forged"),

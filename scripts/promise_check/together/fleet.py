@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import time
 from enum import IntEnum
 from pathlib import Path
 from typing import Any
@@ -23,7 +24,7 @@ class Fleet(Daemons):
 
     def inventory(self, step: Step) -> str:
         rules = step >= Step.RULES and not self.control
-        lines = [f"networks = {[f'{network}.0/24' for network in (OWN, ACME, BOLT)]}", "policy.key = '/run/admin.key'"]
+        lines = [f"networks = {[f'{network}.0/24' for network in (OWN, BOLT)]}", "policy.key = '/run/admin.key'"]
         if step >= Step.SEALED:
             lines += ["policy.format = 2", f"policy.sealed = {json.dumps(not self.control)}"]
         if rules:
@@ -37,6 +38,7 @@ class Fleet(Daemons):
                 f"public_key = '{self.keys[node].strip()}'\nconfig.private_key_file = '/run/{node}.key'",
                 f"config.control_socket = '/run/{node}.sock'\nconfig.state_dir = '/run/{node}.state'",
                 f"config.change_log = {json.dumps(str(Path.cwd() / f'{node}.changes'))}",
+                f"config.addresses = ['{w.address(node, ACME)}/32']" * (node[0] not in w.ABROAD),
                 "config.xdp = 'both'" * (node in w.XDP),
             ]
         for tunnel in w.INVENTORY:
@@ -66,6 +68,10 @@ class Fleet(Daemons):
         command = [self.new, *words, "--json", "--socket", f"/run/{node}.sock"]
         answer = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
         return {**json.loads(answer.stdout or "{}"), "status": answer.returncode, "stderr": answer.stderr}
+
+    def sla_of_minute(self, node: str, start: int) -> dict[str, Any]:
+        since, until = (time.strftime("%Y-%m-%d %H:%M", time.localtime(it)) for it in (start, start + 60))
+        return self.run(node, "sla", "--fleet", "--since", since, "--until", until)
 
     def seal_too_early(self, node: str) -> dict[str, Any]:
         shutil.copytree("configs", "early/configs")

@@ -99,7 +99,7 @@ class Operator:
         self.wait(w.JOINS)
         for node in w.MEMBERS[:2]:
             self.fleet.join(node)
-        witness.note_fault("the members' load", self.zero + w.JOINED, self.zero + w.JOINED)
+        witness.note_fault("new load", self.zero + w.JOINED, self.zero + w.JOINED)
 
     def strike(self, at: float, kind: str, nodes: list[list[str]]) -> None:
         self.wait(at)
@@ -127,9 +127,10 @@ class Operator:
         witness.note_fault(kind, start, time.time(), down=[node])
 
     def crash_member(self) -> None:
-        self.fleet.end("p3", crash=True)
-        self.fleet.wipe("p3")
-        self.fleet.start("p3")
+        if "p3" in self.fleet.running:
+            self.fleet.end("p3", crash=True)
+            self.fleet.wipe("p3")
+            self.fleet.start("p3")
 
 
 def play(fleet: Fleet, witness_program: str, seed: int) -> None:
@@ -162,6 +163,8 @@ def play(fleet: Fleet, witness_program: str, seed: int) -> None:
 
     operator.wait(w.END + 11)
     seen |= {"sla": fleet.run("b2", "sla", "--fleet"), "hosts": fleet.ask("d1", "hosts")}
+    minutes = [start for start in range(int(zero) + w.JOINED, int(zero) + w.END - 60) if start % 60 == 0]
+    seen["minutes"] = [(start - zero, fleet.sla_of_minute("d1", start)) for start in minutes]
     seen |= {name: job.result() for name, job in operator.jobs.items()}
     for node in list(fleet.running):
         fleet.end(node, crash=True)

@@ -54,6 +54,8 @@ SLA_SHARE, SLA_LOSS = 0.1, 0.0001
 PATH_MS = 2.5
 DEAD_S, LEASE_S = 0.1, 1
 SLA_UNKNOWN = 0.1
+# A packet that is sent this near to the end of a minute may be counted in either.
+SLA_EDGE_S = 1
 
 
 def address(node: str, network: str = OWN) -> str:
