@@ -63,7 +63,9 @@ def lossless_changes(record: TappedRecord) -> Findings:
     """Sealing, rules, joins and found tunnels lose no packet on paths with room"""
     for flow, trace in record.flows:
         if w.is_roomy(flow):
-            yield none_lost(flow, lost(trace, w.SEALING, w.FAULTS - 1))
+            # Once acme must stay within `eu`, its way out of site a is one of the full lines.
+            is_confined = flow.source == ACME and w.site(flow.sender) == "a"
+            yield none_lost(flow, lost(trace, w.SEALING, w.RULES if is_confined else w.FAULTS - 1))
 
 
 def lossless_restart(record: TappedRecord) -> Findings:
