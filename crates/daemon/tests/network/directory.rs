@@ -76,6 +76,10 @@ fn a_file_with_only_a_name_keys_and_a_seed_joins_and_comes_back_with_any_disk() 
         world.start(node);
         world.until("it is back", || world.status(node).is_some_and(|it| it.reachable == 2));
         world.converge();
+        if node != 2 {
+            // What the other end seals with the key that the crash has lost is dropped, until they have a new one.
+            world.until_pinged(1, 3);
+        }
         world.ping(1, 3);
     }
     assert!(world.status(3).is_some_and(|it| it.id == 3 && it.never_transit));
