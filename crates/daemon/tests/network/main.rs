@@ -69,7 +69,9 @@ fn an_interface_may_be_missing_go_down_and_be_made_again() {
         });
     };
     let works = || {
-        world.until("a ping is answered", || world.attempt(1, "ping -c1 -W1 fd00:9::2").is_ok());
+        // The daemon puts the routes of one IP version back before those of the other.
+        let pings = "ping -c1 -W1 fd00:9::2 && ping -c1 -W1 10.9.0.2";
+        world.until("pings are answered", || world.attempt(1, pings).is_ok());
         becomes(PeerState::Up);
         world.ping(1, 2);
     };
