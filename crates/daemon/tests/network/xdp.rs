@@ -103,13 +103,20 @@ fn a_tunnel_leaves_xdp_if_the_host_rewrites_its_frames_or_they_do_not_arrive() {
     world.run(2, "nft delete table netdev q");
     world.until_xdp_relays();
 
-    world.firewall(3, "prerouting", "iifname to2 udp length > 400 numgen random mod 10 0 drop");
-    world.with_flow(&[500], |_| {
-        world.until("XDP is left", || world.xdp().problems.concat().contains("did not arrive"));
-        let by_tc = || world.kernel_relay(2).packets.saturating_sub(world.xdp().packets);
-        let before = by_tc();
-        world.until("tc relays", || by_tc() > before + 1000);
+    world.firewall(3, "prerouting", "iifname to2 udp length > 400 numgen inc mod 10 0 drop");
+    // The loss of a denser flow is tested as congestion, which can keep the tunnel from the kernel for 30 s.
+    let _pings = world.spawn(1, "exec ping -q -i0.02 -s500 10.9.0.3");
+    let by_tc_once_left = || {
+        let status = world.status(2)?;
+        let xdp = status.xdp.filter(|xdp| xdp.problems.concat().contains("did not arrive"))?;
+        Some(status.kernel_relay?.packets.saturating_sub(xdp.packets))
+    };
+    let mut before = None;
+    world.until("XDP is left", || {
+        before = by_tc_once_left();
+        before.is_some()
     });
+    world.until("tc relays", || by_tc_once_left() > before.map(|before| before + 100));
 }
 
 #[test]
