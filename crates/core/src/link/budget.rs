@@ -77,6 +77,11 @@ impl Budget {
         self.is_lowered(now) || self.audit.is_some_and(|audit| audit.follows_failure)
     }
 
+    /// Whether the segments use up a rate that has been lowered, and so fill the tunnel by themselves.
+    pub fn fills_tunnel(&self, now: Time) -> bool {
+        self.is_lowered(now) && self.paid > now
+    }
+
     pub fn time_for(&self, now: Time, bytes: usize) -> Span {
         Span::secs(bytes as u64) / self.rate(now)
     }

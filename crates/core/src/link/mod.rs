@@ -399,7 +399,7 @@ impl Link {
                 hello.patience = RESTING_PATIENCE;
             }
             hello.deaf = epoch.liveness.is_deaf();
-            hello.saturated = self.capacity.may_be_full(now);
+            hello.saturated = self.capacity.may_be_full(now) || epoch.sender.budget.fills_tunnel(now);
             epoch.hello_leaves(now, meter.sent(id), &self.capacity);
             packet.greeting = greeting.filter(|_| !epoch.confirmed);
         } else {
@@ -507,7 +507,8 @@ impl Link {
             epoch.liveness.beats_owed = epoch.liveness.beats_owed.max(self.health.beats_wanted());
         }
         let alarmed = self.health.is_alarmed() && !epoch.liveness.is_deaf();
-        let is_watched = self.relapses.awaits_stalls(now);
+        // No silence is a stall while the neighbour fills the link, and the answers to pings would only fill it more.
+        let is_watched = self.relapses.awaits_stalls(now) && !epoch.neighbour_saturated;
         if is_watched {
             epoch.liveness.beat(now);
         }
@@ -575,6 +576,7 @@ impl Link {
         }
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition(now));
         self.health.restrain_tests(match () {
+            () if epoch.sender.budget.fills_tunnel(now) => Restraint::Narrow,
             () if epoch.is_unechoed(now) => Restraint::Unechoed,
             () if self.capacity.is_holding_back() => Restraint::Full,
             () => Restraint::None,

@@ -1,9 +1,9 @@
 //! Slow lines, most of which pass under a hundred packets a second.
 
-use neap_core::{Condition, LinkId};
+use neap_core::{Condition, LinkId, NodeId, Record};
 use neap_scenario::{MILLISECOND, Params, SECOND};
 
-use crate::rig::{DELAY, Load, Pair, steady};
+use crate::rig::{DELAY, Load, Pair, Shaper, steady};
 
 /// Overloads a line. Returns the share of what is sent into it that it loses, and whether it stays sound and busy.
 fn overload(seed: u64, mbit: f64, load: f64) -> (f64, bool) {
@@ -85,5 +85,30 @@ fn bulk_makes_way_for_a_train_on_a_slow_line() {
         pair.run(40 * SECOND);
         let queued = (0..9000).filter(|_| pair.run(10 * MILLISECOND).1 > 10.0).count();
         assert!(queued < 45, "for {queued} of 9,000 hundredths with seed {seed}");
+    }
+}
+
+/// Each record takes seconds of these lines, whose full queues still have room for small packets (bug 1620).
+#[test]
+fn tests_and_pings_leave_a_slow_line_to_a_storm_of_records() {
+    let record = |round| Record {
+        name: "1".into(),
+        prefixes: (1..=900).map(|nth| format!("fd01:{round}:{nth}::/64").parse().unwrap()).collect(),
+        ..Record::default()
+    };
+    for (seed, mbit) in (0..20).flat_map(|seed| [(seed, 0.048), (seed, 0.032)]) {
+        let mut pair = Pair::with_tunnels(seed, &[Params::new(MILLISECOND, 1e9)]);
+        let tunnel = &mut pair.tunnels[0];
+        tunnel.shaper = Some(Shaper { mbit, bucket_bytes: 3000, more_queue: 475 * MILLISECOND, paid: 0 });
+        (tunnel.packet, tunnel.load) = (170, steady(0.007));
+        for round in 1..=15 {
+            let now = pair.time();
+            pair.routers[0].set_record(now, record(round));
+            pair.run(SECOND + seed * MILLISECOND);
+        }
+        let last = record(15);
+        let wait = pair.seconds_until(60, |pair| pair.routers[1].record(NodeId(1)) == Some(&last));
+        let downs = pair.routers[0].counters().link_downs;
+        assert!(wait < 20.0 && downs == 0, "{wait} s and {downs} downs at {mbit} Mbit/s with seed {seed}");
     }
 }

@@ -64,11 +64,12 @@ pub struct SlowHost {
     pub owns_up: bool,
 }
 
-/// A token bucket with a queue of 100 ms, in front of the tunnel.
+/// A token bucket with a queue of 100 ms and `more_queue`, in front of the tunnel.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Shaper {
     pub mbit: f64,
     pub bucket_bytes: usize,
+    pub more_queue: Nanos,
     /// When all that it has taken will have been paid for.
     pub paid: Nanos,
 }
@@ -79,7 +80,7 @@ impl Shaper {
         let [cost, bucket] = [bytes, self.bucket_bytes].map(|it| (it as f64 * 8e3 / self.mbit) as Nanos);
         let paid = self.paid.max(now) + cost;
         let leaves = now.max(paid.saturating_sub(bucket));
-        (leaves - now <= 100 * MILLISECOND).then(|| self.paid = paid).map(|()| leaves)
+        (leaves - now <= 100 * MILLISECOND + self.more_queue).then(|| self.paid = paid).map(|()| leaves)
     }
 }
 

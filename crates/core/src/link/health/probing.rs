@@ -42,6 +42,8 @@ pub(crate) enum Restraint {
     Full,
     /// No hello gets through, so nothing would show that the tests are what keeps them out.
     Unechoed,
+    /// The link's own segments fill it. Small packets would take the room in its queue that those need.
+    Narrow,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -174,8 +176,10 @@ impl Health {
 
     /// When the next packet of padding should leave.
     pub fn padding_due(&self) -> Time {
-        let least = if self.probing.restraint == Restraint::Unechoed { LONGEST_GAP } else { Span::ZERO }
-            .max(self.probing.padding_cost);
+        let least = match self.probing.restraint {
+            Restraint::Unechoed | Restraint::Narrow => LONGEST_GAP.max(self.probing.padding_cost),
+            Restraint::None | Restraint::Full => self.probing.padding_cost,
+        };
         self.padding_gap().map_or(Time::NEVER, |gap| self.probing.padding_sent + gap.max(least))
     }
 
@@ -222,8 +226,9 @@ impl Health {
 
     /// How many small packets to send in each tick that has no data, to measure how much the link loses.
     pub fn beats_wanted(&self) -> u8 {
-        if self.probing.ration.holds() && !self.probing.is_idle {
-            // The data measures the link, and beats may be what it loses.
+        if self.probing.restraint == Restraint::Narrow || self.probing.ration.holds() && !self.probing.is_idle
+        {
+            // The segments or the data measure the link, and beats may be why it loses them.
             0
         } else if self.beats_are_hurried() && self.probing.restraint != Restraint::Unechoed {
             self.probing.ration.beats()
