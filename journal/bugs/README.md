@@ -46,3 +46,4 @@ These entries deal with further bugs:
 - [Bugs 515 to 518: a connection that backs off, and wrong figures from the far end](bug-515-connection-backs-off-on-a-dark-path.md)
 - [Bug 1414: late repeats and the next tunnel](bug-1414-late-repeats-blame-the-next-tunnel.md)
 - [Bugs 655 to 660: tenants and `neap sla`, tried by someone who built neither](bug-655-660-tenants-and-sla-under-test.md)
+- [Bug 1620: small packets keep the segments out of a slow line](bug-1620-small-packets-keep-segments-out.md)
