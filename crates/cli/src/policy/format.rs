@@ -57,7 +57,7 @@ fn lack(new: &Policy, node: NodeId, status: Option<&PolicyStatus>) -> Option<&'s
         Format::Directory if status.newest_format < Some(Format::Directory.into()) => {
             "these run a release that cannot read format 2; upgrade them first, or keep format = 1 under [policy]"
         }
-        Format::Directory if new.sealed && !new.nodes.contains_key(&node) => {
+        Format::Directory if new.sealed && !new.nodes.contains_key(&node) && new.pool_of(node).is_none() => {
             "these are not in the directory, and so could not seal; add them to the inventory"
         }
         _ => return None,

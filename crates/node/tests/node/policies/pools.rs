@@ -369,6 +369,18 @@ fn members_follow_their_gateways_and_outlast_a_revoked_one_and_a_new_signing_key
 }
 
 #[test]
+fn sealing_is_turned_on_beside_a_member_without_force() {
+    let mut fleet = Fleet::pooled(1, "size = 1");
+    fleet.join(4);
+    fleet.network.converge();
+    for is_sealed in [false, true] {
+        fleet.signing = format!("key = 'a'\nsealed = {is_sealed}");
+        fleet.applied("");
+        fleet.until_traffic_flows(4, FAR);
+    }
+}
+
+#[test]
 fn replacements_leave_each_nodes_state_as_it_was() {
     let mut fleet = Fleet::pooled(2, "size = 2");
     let (token, mut sizes) = (fleet.token(1, IN_AN_HOUR), Vec::new());
