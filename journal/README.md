@@ -167,6 +167,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The program's size](program-size.md)
 - [The node without I/O or a clock](node-without-io.md)
 - [A manual in five parts](manual.md)
+- [A newcomer follows the manual](a-newcomers-trial.md)
 - [The known issues, by cause](known-issues-by-cause.md)
 
 ## Testing
