@@ -142,7 +142,7 @@ fn a_restart_loses_no_packet_to_or_from_a_neighbour_or_a_node_beyond() {
 
 #[test]
 fn nor_does_it_if_a_range_has_the_only_route_for_those_nodes() {
-    let _together = together();
+    let _alone = alone();
     let world = World::prepared(3, &[(1, 2), (2, 3)], |world| {
         (1..=3).for_each(|node| world.keep_state(node));
         (1..=3).for_each(|node| world.configure(node, "ranges = ['10.9.0.0/16', 'fd00:9::/64']"));
