@@ -22,6 +22,8 @@ pub fn client(table: &str) -> World {
     world.run(1, SECOND_TABLE);
     if !table.is_empty() {
         world.run(1, "for v in -4 -6; do ip $v rule add priority 100 lookup 78; done");
+        // The rules work at once, but the exit's traffic is sealed only when the daemon has read them.
+        world.neap(1, "reload");
     }
     world.browses_by_the_exit();
     world
