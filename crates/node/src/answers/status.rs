@@ -72,6 +72,7 @@ impl View<'_> {
             };
             let recorded = self.cx.routed.iter().filter(|&&node| self.cx.router.record(node).is_some());
             recorded
+                .filter(|&&node| !self.prefixes.awaits_refresh(node))
                 .filter(|&&node| self.prefixes.directory().prefixes(node).iter().all(|it| ready(node, it)))
                 .count()
         };

@@ -72,8 +72,8 @@ pub struct Prefixes {
     exits: Exits,
     source_warnings: SourceWarnings,
     refreshed: Time,
-    /// A node with prefixes has been lost or found since the last refresh.
-    is_urgent: bool,
+    /// The nodes with prefixes that have been lost or found since the last refresh.
+    lost_or_found: BTreeSet<NodeId>,
     next_review: Time,
 }
 
@@ -115,7 +115,7 @@ impl Prefixes {
             exits: Exits::default(),
             source_warnings: SourceWarnings::default(),
             refreshed: Time(0),
-            is_urgent: false,
+            lost_or_found: BTreeSet::new(),
             next_review: now,
         }
     }
@@ -276,7 +276,12 @@ impl Prefixes {
         }
         self.known.invalidate_reach();
         self.directory.touch(node);
-        self.is_urgent |= !self.directory.prefixes(node).is_empty();
+        self.lost_or_found.extend((!self.directory.prefixes(node).is_empty()).then_some(node));
+    }
+
+    /// Whether the forwarding plane has yet to learn that the node's route has come or gone.
+    pub fn awaits_refresh(&self, node: NodeId) -> bool {
+        self.lost_or_found.contains(&node) && self.directory.is_dirty()
     }
 
     /// The node has not come back from a stop, so its prefixes are no longer kept for it.
@@ -349,7 +354,7 @@ impl Prefixes {
     }
 
     fn next_refresh(&self, cx: &Context) -> Time {
-        let nodes = if self.is_urgent { 0 } else { cx.routed.len() as u64 };
+        let nodes = if self.lost_or_found.is_empty() { cx.routed.len() as u64 } else { 0 };
         match self.directory.is_dirty() {
             _ if !self.unread.is_empty() => self.refreshed,
             true => self.refreshed + REFRESH_EVERY + REFRESH_PER_NODE * nodes,
@@ -381,7 +386,7 @@ impl Prefixes {
             .for_each(|(node, _)| self.directory.touch(node));
         if now >= self.next_refresh(cx) {
             self.refreshed = now;
-            self.is_urgent = false;
+            self.lost_or_found.clear();
             let most = self.directory.backlog() + self.slice;
             if !self.unread.is_empty() {
                 self.slice = PREFIXES_AT_ONCE.min(2 * self.slice);

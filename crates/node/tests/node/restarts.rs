@@ -624,3 +624,17 @@ fn a_thin_flow_of_another_priority_does_not_make_catching_up_overfill_a_tunnel()
         assert_eq!((0..12).position(|_| lost_by_restart_of(&mut network, 1, &streams) > 0), None);
     }
 }
+
+#[test]
+fn a_node_that_is_back_from_a_crash_counts_as_reachable_only_once_packets_for_it_pass() {
+    let mut network = Network::new(2, &[]);
+    network.plug_delayed(&[(1, 2, 1)]);
+    network.start_all();
+    network.run_for(Span::secs(5));
+    network.crash(1);
+    network.start(1);
+    network.converge();
+    let streams = [network.stream(2, 1, 4)];
+    network.run_for(Span::millis(50));
+    assert_eq!(network.lost(&streams), 0);
+}
