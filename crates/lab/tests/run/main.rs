@@ -1,4 +1,4 @@
-//! `neap-lab run` on real daemons. These need what the lab needs, and babeld, ip, ping, iperf3 and traceroute.
+//! `neap-lab run` on real daemons. These need what the lab needs, and babeld, ip, ping, iperf3, jq and traceroute.
 
 mod detours;
 mod parts;
