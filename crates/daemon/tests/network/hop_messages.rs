@@ -134,7 +134,8 @@ fn the_kernel_follows_routes_neighbours_and_a_peer_that_moves_and_leaves_a_trans
     world.until_the_kernel_relays();
 
     world.plug_named((2, "spare3"), (3, "spare2"));
-    world.run(2, "ip route add 192.168.23.3 dev spare3 && ip link set to3 down");
+    // The kernel would pick the address of the other uplink, to which node 3 has no route.
+    world.run(2, "ip route add 192.168.23.3 dev spare3 src 192.168.23.2 && ip link set to3 down");
     world.run(3, "ip route add 192.168.23.2 dev spare2");
     world.until_the_kernel_relays();
 
@@ -142,8 +143,11 @@ fn the_kernel_follows_routes_neighbours_and_a_peer_that_moves_and_leaves_a_trans
     world.run(1, "ip route add 192.168.12.0/24 dev to2");
     world.until_the_kernel_relays();
 
-    let rule = "type nat hook postrouting priority 100; udp sport 6328 oifname spare3 masquerade to :7777";
-    world.run(2, &format!("nft 'table ip nat {{ chain out {{ {rule}; }}; }}'"));
+    // A flow is not translated if the first datagram that is tracked comes in, so the old port is closed.
+    let close = "type filter hook prerouting priority raw; iifname spare3 udp dport 6328 drop";
+    let rule =
+        "type nat hook postrouting priority 100; udp sport 6328 oifname spare3 snat to 192.168.23.2:7777";
+    world.run(2, &format!("nft 'table ip nat {{ chain in {{ {close}; }}; chain out {{ {rule}; }}; }}'"));
     world.until("the reason is shown", || world.neap(2, "status").contains("as by NAT"));
     world.until_pinged(1, 3);
 }
