@@ -55,12 +55,16 @@ def lossless_upgrade(record: Record) -> Findings:
             yield none_lost(flow, lost(trace, w.UPGRADE, w.QUIET[0]))
 
 
-def no_herding(record: Record, quiet: tuple[int, int] = w.QUIET) -> Findings:
+def keeps_flowing(flow: w.Flow, trace: Trace, span: tuple[int, int]) -> tuple[bool, str]:
+    counts = [len(lost(trace, start, start + 10)) for start in range(*span, 10)]
+    bad = [count > w.HERDING_LOSS * 10 * flow.pps for count in counts]
+    return all(sum(bad[at : at + 6]) < w.HERDING_SPELLS for at in range(len(bad))), f"{flow} lost {counts}"
+
+
+def no_herding(record: Record) -> Findings:
     """Under steady load that needs detours, no flow loses over 1% in three spells of a minute"""
     for flow, trace in record.of("heavy"):
-        counts = [len(lost(trace, start, start + 10)) for start in range(*quiet, 10)]
-        bad = [count > w.HERDING_LOSS * 10 * flow.pps for count in counts]
-        yield all(sum(bad[at : at + 6]) < w.HERDING_SPELLS for at in range(len(bad))), f"{flow} lost {counts}"
+        yield keeps_flowing(flow, trace, w.QUIET)
 
 
 def goes_first(flow: w.Flow, trace: Trace, span: tuple[int, int]) -> tuple[bool, str]:

@@ -63,7 +63,7 @@ def lossless_changes(record: TappedRecord) -> Findings:
     """Sealing, rules, joins and found tunnels lose no packet on paths with room"""
     for flow, trace in record.flows:
         if w.is_roomy(flow):
-            # Once acme must stay within `eu`, its way out of site a is one of the full lines.
+            # Once acme must stay within `eu`, its way out of site a is one of the full lines. `no_herding` judges that.
             is_confined = flow.source == ACME and w.site(flow.sender) == "a"
             yield none_lost(flow, lost(trace, w.SEALING, w.RULES if is_confined else w.FAULTS - 1))
 
@@ -133,7 +133,8 @@ def never_metered(record: TappedRecord) -> Findings:
 
 def stays_within(record: TappedRecord) -> Findings:
     """No packet or copy of acme leaves `eu` once `neap apply` has ended, even when no other way is left"""
-    yield trespasses(record, lambda a, b: a[0] in w.ABROAD or b[0] in w.ABROAD, w.WITHIN, w.WITHIN_BULK)
+    # A packet must cross the border to be abroad. Between two nodes there, a message of its size is the tunnel's own.
+    yield trespasses(record, lambda a, b: (a[0] in w.ABROAD) != (b[0] in w.ABROAD), w.WITHIN, w.WITHIN_BULK)
 
 
 def takes(record: TappedRecord, kind: str, sites: str, ms: float, size: int = w.FREE) -> Findings:
@@ -161,7 +162,10 @@ def tunnels_are_found(record: TappedRecord) -> Findings:
 
 def no_herding(record: TappedRecord) -> Findings:
     """Behind the kernel's shapers no flow loses over 1% in three spells of a minute"""
-    yield from checks.no_herding(record, w.QUIET)
+    # The first spell holds the moment at which the rules come, and the last ends with the quiet.
+    span = (w.RULES // 10 * 10, w.QUIET[1])
+    for flow, trace in record.of("heavy", *w.CLASSES, "call"):
+        yield checks.keeps_flowing(flow, trace, span)
 
 
 def games_first(record: TappedRecord) -> Findings:
