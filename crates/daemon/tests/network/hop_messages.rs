@@ -143,12 +143,12 @@ fn the_kernel_follows_routes_neighbours_and_a_peer_that_moves_and_leaves_a_trans
     world.run(1, "ip route add 192.168.12.0/24 dev to2");
     world.until_the_kernel_relays();
 
-    // A flow is not translated if the first datagram that is tracked comes in, so the old port is closed.
-    let close = "type filter hook prerouting priority raw; iifname spare3 udp dport 6328 drop";
-    let rule =
-        "type nat hook postrouting priority 100; udp sport 6328 oifname spare3 snat to 192.168.23.2:7777";
-    world.run(2, &format!("nft 'table ip nat {{ chain in {{ {close}; }}; chain out {{ {rule}; }}; }}'"));
+    // This NAT has no state. The other kind spares the flow if a datagram passes while its rule is being loaded.
+    let back = "type filter hook prerouting priority raw; iifname spare3 udp dport 7777 udp dport set 6328";
+    let out = "type filter hook postrouting priority 100; oifname spare3 udp sport 6328 udp sport set 7777";
+    world.run(2, &format!("nft 'table ip nat {{ chain back {{ {back}; }}; chain out {{ {out}; }}; }}'"));
     world.until("the reason is shown", || world.neap(2, "status").contains("as by NAT"));
+    world.until("the peer follows", || world.encryption(3).endpoint.is_some_and(|it| it.port() == 7777));
     world.until_pinged(1, 3);
 }
 
