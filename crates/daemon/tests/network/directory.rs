@@ -1,6 +1,7 @@
 //! A fleet whose tunnels come from its policy. `crates/node` tests the directory's changes in virtual time.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 
@@ -78,7 +79,9 @@ fn a_file_with_only_a_name_keys_and_a_seed_joins_and_comes_back_with_any_disk() 
         world.converge();
         if node != 2 {
             // What the other end seals with the key that the crash has lost is dropped, until they have a new one.
+            let began = Instant::now();
             world.until_pinged(1, 3);
+            assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
         }
         world.ping(1, 3);
     }
