@@ -26,6 +26,8 @@ A full queue that counts bytes still has room for a small packet, so only the se
 
 The last was left out, as it gains too little to tell from chance.
 
+**Cost.** Padding is also what finds a fault that only a thin flow meets. On a line of 64 kbit/s during a storm, with one ping a second of which a firewall dropped just that size, the loss was shown after 25, 35 and 37 s, against 1.7 and 3.5 s before. With five pings a second there was no difference. Letting padding hurry while its own loss is suspect may mend that, and has not been tried.
+
 **Wrong guesses.** The first suspect was the way that records are fetched, which was sound. A first model in virtual time did not show the fault, since its queue dropped packets whatever their size.
 
 **Test.** `tests_and_pings_leave_a_slow_line_to_a_storm_of_records`.
