@@ -449,6 +449,10 @@ impl Reconciler {
         let callers = passed.iter().flat_map(|(&network, ends)| ends.iter().map(move |&own| (network, own)));
         let callers = Vec::from_iter(callers.filter(|it| !is_served(it.1)).take(MAX_CALLING_NETWORKS));
         let intent = &mut self.steering.rules.intent;
+        if callers != intent.callers {
+            // Their rules pass the host's own calls too, which only the seal tells from answers.
+            self.seal.end_rest();
+        }
         if (&networks, &callers) != (&intent.bypassed, &intent.callers) {
             (intent.bypassed, intent.callers) = (networks.clone(), callers);
             self.bypass.set(networks);
