@@ -412,6 +412,11 @@ impl Policies {
         self.neighbours
             .entry(link)
             .and_modify(|it| it.withheld = (!is_admitted).then(|| (arrival, datagram.into())));
+        // No greeting of ours answers a neighbour that has restarted, for as long as its last epoch seems to go on.
+        if is_opening && !is_admitted && cx.is_up(link) {
+            self.neighbours.entry(link).and_modify(|it| it.tell_anew(now));
+            self.next_review = now;
+        }
         is_admitted
     }
 

@@ -278,6 +278,26 @@ fn a_node_that_only_the_stolen_one_answers_never_leads_it_back_into_the_fleet() 
 }
 
 #[test]
+fn a_blank_node_hears_of_a_revocation_from_a_peer_that_has_yet_to_miss_its_last_run() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3), (1, 3)], false);
+    fleet.set(3, "revoked = true");
+    fleet.applied("--force");
+    let network = &mut fleet.network;
+    network.until("node 3 is out", |it| it.status(3).peers_up == 0);
+    // A host that has been late is allowed a longer silence than a node waits for its peers' answers.
+    for _ in 0..6 {
+        network.stall(2, Span::millis(600));
+        network.run_for(Span::millis(500));
+    }
+    network.crash(2);
+    (network[2].disk.file, network[2].disk.policy) = (None, None);
+    network.start(2);
+    network.run_for(Span::secs(8));
+    assert_eq!(network.status(2).reachable, 1);
+    assert!(network.peers(3).iter().all(|it| it.downs == 1), "the revoked node was admitted");
+}
+
+#[test]
 fn a_stolen_node_gains_nothing_by_another_id_nor_by_a_reload_of_its_peer() {
     let mut fleet = Fleet::running(5, &WHEEL, false);
     fleet.set(5, "revoked = true");
