@@ -357,10 +357,8 @@ fn a_reverse_lookup_passes_an_exit_in_the_operators_table() {
     for (action, address) in [("add", "30.0.9.1"), ("delete", "30.0.9.2")] {
         world.run(1, &format!("ip rule {action} lookup 78 && ip -6 rule {action} lookup 78"));
         world.until("the rules are seen", || world.neap(1, "status").contains("rule") != (action == "add"));
-        if action == "add" {
-            // The first rule is enough for that. A reload returns once the daemon has read both.
-            world.neap(1, "reload");
-        }
+        // The first rule is enough for that.
+        world.until("so is the second", || world.run(1, "ip -6 rule").contains("lookup 78 proto 78"));
         world.browses_by_the_exit();
         world.firewall(1, "input", &format!("ip saddr {address} udp dport 6328 counter"));
         let call = format!("echo | socat -u - UDP:30.0.1.9:6328,bind={address}");

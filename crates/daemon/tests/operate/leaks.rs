@@ -239,8 +239,8 @@ fn a_deleted_rule_is_told_of_and_leaks_nothing_but_lets_another_daemons_routes_b
     assert!(world.neap(1, "status").contains("rule that looks in table 78 is missing"));
     world.run(1, "ip rule add lookup 78 && ip -6 rule add lookup 78");
     world.until("the rules are seen", || !world.neap(1, "status").contains("rule"));
-    // The first rule is enough for that. A reload returns once the daemon has read both.
-    world.neap(1, "reload");
+    // The first rule is enough for that.
+    world.until("so is the second", || world.run(1, "ip -6 rule").contains("lookup 78 suppress"));
     let _flood = world.flood(1, ["10.9.0.2", "fd00:9::2"]);
     world.until_delivered(2);
     world.run(1, "ip rule delete lookup 78 && ip -6 rule delete lookup 78");
