@@ -22,7 +22,7 @@ A reply used to wait for 20 s if any datagram but its first was lost. It now fai
 
 Passing the sums up a tree was not built. It would move fewer bytes to the asker, but a relay that dies would take a whole branch's answers with it.
 
-The aim is 30 s for 900 nodes and 35 days, and it is missed. In `scripts/bench-sla` each node has 360 rows, and takes 0.3 s to sum them up. Among 40 daemons the command took 1 to 3.4 s. Among 900 on one machine of 32 cores, with a tenth of the script's flows, one tenant's month took 79 s and 63 nodes were unheard. That run broke no promise and lost no packet. I did not find the cause; the first things to count are the parts that time out, and the errands that a node refuses. An earlier run with all the flows did not end within 330 s.
+The aim is 30 s for 900 nodes and 35 days, and it is missed. In `scripts/bench-sla` each node has 360 rows, and takes 0.3 s to sum them up. Among 40 daemons the command took 1 to 3.4 s. Among 900 on one machine of 32 cores, with a tenth of the script's flows, one tenant's month took 79 s and 63 nodes were unheard. That run broke no promise and lost no packet. I did not find the cause then; [bug 1660](bugs/bug-1660-month-summed-up-twice.md) has one. An earlier run with all the flows did not end within 330 s.
 
 ## Members that leave
 These were argued, and only the last was built.
