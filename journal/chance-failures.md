@@ -119,3 +119,41 @@ I first took it for the test's own race, in which `ip monitor` sees a late delet
 
 ## A counter that the kernel's relay passed by
 `why_gives_each_flow_the_path_that_its_packets_take` counted packets in a relay's firewall. The kernel relays past that, so the test saw them only in the 0.6 s for which a surge closes a tunnel to the kernel, and missed that about one time in ten. It now counts them at the next node. With ten copies at once it still failed 3 of 40 times, as the shaper of 10 Mbit/s was measured at 4 to 6 and all flows left it. Two at once passed 50 of 50.
+
+## Five runs of CI, and five different failures
+Whole runs of `operate` seldom failed twice in the same way, so a Claude model used three ways to make races likelier.
+
+| way | what it found |
+|---|---|
+| the whole program on six cores, beside other work in namespaces | late IPv6 addresses, and four other faults of tests |
+| 8 to 16 copies of one test or module | [bug 1601](bugs/bug-1601-reachable-before-its-packets-pass.md) and [bug 1602](bugs/bug-1602-a-peer-does-not-tell-of-a-revocation.md) |
+| a preloaded library that delays the kernel thread, the log and the disk at random | [bug 1603](bugs/bug-1603-the-seal-follows-a-bypass-late.md), and one test |
+
+Delaying the tests' own commands found nothing in one run. CI's own failure was [bug 1600](bugs/bug-1600-a-floating-address-held-for-a-moment.md).
+
+| test | cause | remedy |
+|---|---|---|
+| seven with IPv6 | One worker of the kernel makes the local routes for all namespaces, even with `nodad`, and was over 3 s behind | `World::run` waits for those routes |
+| what a restart hides | The route's first metric was 502 ms. Its fall made an entry, so the history rightly knew the way | stage it again; 7 of 40 failed before, and 0 of 50 after |
+| a silent cut | The far end of a tunnel came back 2 s after the near one, in the middle of the game | wait for both |
+| a deleted rule, and the mark | The daemon had yet to read a rule that the test had added | wait until it has |
+| a restart with a range | It counts every packet, but ran beside 31 others, and its start waited 1.2 s | a turn of its own |
+
+Two tests of paused processes once failed in the same seconds, as if the processes had been continued. The shell that had started the loop ended just then. Loops in a session of their own did not show it again.
+
+### The 300 ms of a restart
+At a round trip of 200 ms the limit is 500 ms. `perf` showed where the time goes on a busy machine:
+
+| part | ms |
+|---|---|
+| two round trips, less the time that overlaps the start | 386 to 397 |
+| the old daemon's exit | 7 to 13 |
+| the test notices that | 7 to 21 |
+| the new daemon's start, if the routing lock is free; no part of it stands out | 34 to 52 |
+| each wait for that lock, where there was a long one | 110 to 420 |
+
+Every traced run over the limit had waited for the lock. A start takes it over a dozen times, for the device and for the list of interfaces. The kernel holds it through a grace period whenever any namespace attaches or drops a tcx link.
+A third of those calls could go, but one is enough to fail. To need none, the interfaces would have to pass in the handover, and the take-over run beside forwarding at every restart. That is not built.
+Tests that time the kernel now wait until the earlier tests' keepers and namespaces have gone. That this was the cause of the failure in CI is not shown.
+
+`why_gives_each_flow_the_path_that_its_packets_take` passed 32 of 32 runs with eight copies on six cores, and failed 5 of 42 with fourteen on two, where the daemons waited for a processor. It is unchanged.
