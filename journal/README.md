@@ -194,6 +194,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Independent checks on separate machines](independent-check.md)
 - [One check of the grown system under faults](check-of-all-promises.md)
 - [The features of 0.5.0, checked together](check-of-0.5.0.md)
+- [The outside cases before 0.5.0](the-cases-before-0.5.0.md)
+- [The package under systemd](package-under-systemd.md)
 - [Detours and capacity on real daemons](detours-on-real-daemons.md)
 - [What the core of 1788d2f scores under the new judge](baseline-1788d2f.md)
 - [What 1788d2f scores on real daemons, on an unkind underlay](released-on-real-daemons.md)

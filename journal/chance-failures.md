@@ -121,7 +121,7 @@ I first took it for the test's own race, in which `ip monitor` sees a late delet
 `why_gives_each_flow_the_path_that_its_packets_take` counted packets in a relay's firewall. The kernel relays past that, so the test saw them only in the 0.6 s for which a surge closes a tunnel to the kernel, and missed that about one time in ten. It now counts them at the next node. With ten copies at once it still failed 3 of 40 times, as the shaper of 10 Mbit/s was measured at 4 to 6 and all flows left it. Two at once passed 50 of 50.
 
 ## Five runs of CI, and five different failures
-Whole runs of `operate` seldom failed twice in the same way, so a Claude model used three ways to make races likelier.
+Whole runs of `operate` seldom failed twice in the same way, so we used three ways to make races likelier.
 
 | way | what it found |
 |---|---|

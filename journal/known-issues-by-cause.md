@@ -9,7 +9,7 @@ The page did not get shorter, since whole sentences and the remedies take the wo
 
 | | the old entry | the issue that has it now, or its page under `docs/` |
 |---|---|---|
-| 1 | Nodes that start together from old disks can break a newer rule about paths | Nodes that start together from old disks can break a newer rule |
+| 1 | Nodes that start together from old disks can break a newer rule about paths | the threat model, as [a limit](bugs/bug-1558-neighbours-with-old-disks.md) |
 | 2 | An exit's client with a strict `rp_filter` drops outside callers of a port that DNAT leads through the exit | A strict `rp_filter` drops two kinds of caller |
 | 3 | A port that a gateway translates without tracking answers no private caller behind the default route | Moved as a limit to `reference/seal.md` |
 | 4 | With an exit in a `table` of your own, SSH is silent from boot until the daemon starts | Your own routing rules can hide a LAN, or silence SSH at boot |

@@ -47,3 +47,13 @@ These entries deal with further bugs:
 - [Bug 1414: late repeats and the next tunnel](bug-1414-late-repeats-blame-the-next-tunnel.md)
 - [Bugs 655 to 660: tenants and `neap sla`, tried by someone who built neither](bug-655-660-tenants-and-sla-under-test.md)
 - [Bug 1620: small packets keep the segments out of a slow line](bug-1620-small-packets-keep-segments-out.md)
+- [Bug 1558: neighbours with old disks keep to an old rule (a limit)](bug-1558-neighbours-with-old-disks.md)
+- [Bug 1600: a standby goes on announcing a floating address that it held for a moment](bug-1600-a-floating-address-held-for-a-moment.md)
+- [Bug 1601: the status counts a node as reachable before packets for it pass](bug-1601-reachable-before-its-packets-pass.md)
+- [Bug 1602: a node with an empty disk admits a revoked one, though a peer knows better](bug-1602-a-peer-does-not-tell-of-a-revocation.md)
+- [Bug 1603: the seal follows the rules for a tunnel's network late](bug-1603-the-seal-follows-a-bypass-late.md)
+- [Bug 1640: after an upgrade, a fleet's figures lacked minutes before its first record](bug-1640-old-summary-lacks-an-hour.md)
+- [Bug 1660: `neap sla --fleet` gave up on nodes that were slow to read](bug-1660-month-summed-up-twice.md)
+- [Bug 1661: a packet broke both policies on one of two parallel tunnels](bug-1661-parallel-tunnel-mixes-policies.md)
+- [Bug 1680: the seal ended at a shutdown, while the network was up](bug-1680-seal-ended-at-shutdown.md)
+- [Bug 1681: a packet for the host's own address can leave by its uplink](bug-1681-own-address-by-the-uplink.md)
