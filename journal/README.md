@@ -216,6 +216,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Sites of leaves on real daemons](worlds-on-real-daemons.md)
 - [The figures of 0.4.0 on real daemons](figures-of-0.4.0.md)
 - [The figures of later builds beside 0.4.0](figures-beside-0.4.0.md)
+- [The figures before 0.5.0 was timed](figures-before-0.5.0.md)
+- [Every run behind the figures of 0.5.0](figures-of-0.5.0.md)
 - [Why runs of a thousand daemons are invalid](a-thousand-daemons-late-shapers.md)
 
 ## Designs that were replaced

@@ -46,7 +46,7 @@ Each is a site's death and return, for 90 s or less. The machines have 32 cores.
 | with the first four changes | 6.18 | no | 76 | collapsed; no report |
 | and the verifier's | 6.18, a third of whose time was stolen | no; yes | never; 105 | no report |
 | the same | 7.3, where other programs took 9 cores | yes | 38 | lost 34% at first and then 4 to 6%; no report |
-| all | 7.3 | yes | 20 | valid; see [the figures](../docs/performance.md#a-thousand-daemons-on-one-machine) |
+| all | 7.3 | yes | 20 | valid; see [the figures](figures-before-0.5.0.md#a-thousand-daemons-on-one-machine) |
 
 Two more ended as they started. The last run's namespaces had left 15,000 kernel workers, and the usual `kernel.pid_max` of 32,768 then allowed no more threads. That would also stop 2,000 daemons, which have 18 threads each. The output of one more job was lost.
 

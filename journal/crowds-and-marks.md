@@ -66,7 +66,7 @@ Beside daemons of 0.4.1, 256 routes overloaded a trunk threefold among 36 real d
 
 ## Five thousand nodes
 
-[The manual](../docs/performance.md#5000-nodes-simulated) has the figures of seed 301. The build was the first with crowds. It lacked the fixes above, and the rule that only new flows and a lasting overflow break a hold.
+[The manual](figures-before-0.5.0.md#5000-nodes-simulated) has the figures of seed 301. The build was the first with crowds. It lacked the fixes above, and the rule that only new flows and a lasting overflow break a hold.
 There was no time for a second run, or for a whole one of the build before, which took 28 GB by its fourth second. Earlier figures are of servers that were made leaves, and do not compare.
 
 | miss | what is known |

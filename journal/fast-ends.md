@@ -31,7 +31,7 @@ The guess that the seal's rules were dear was wrong for a plain node. An exit's 
 | a lane found by its rank, not by a search | 4.3% and 1.6% of the profiles were in its callers | not measured by itself |
 
 Routing by destination gains about what the runs differ by. A batch is only what is waiting, so none of this makes a lone packet wait.
-A later comparison beside d18e2f61, on a far noisier host, is in [the manual](../docs/performance.md#the-ends). In its calmest round the ingress did 303 and 323 against 204 and 238, and the egress 165 and 151 against 133 and 143. In the other two the ingress was no better than d18e2f61, and the egress in one was a third worse.
+A later comparison beside d18e2f61, on a far noisier host, is in [the manual](figures-before-0.5.0.md#the-ends). In its calmest round the ingress did 303 and 323 against 204 and 238, and the egress 165 and 151 against 133 and 143. In the other two the ingress was no better than d18e2f61, and the egress in one was a third worse.
 
 ## Joining UDP again
 

@@ -94,7 +94,7 @@ My first guess was the load for each thread, and three runs at 0.55 gave 325 to 
 
 ## Beside earlier versions
 
-`scripts/bench-forwarding` at 15cc5a1, on 32 idle cores: the median and range of three alternating runs. [Performance](../docs/performance.md#forwarding-speed) has the rivals
+`scripts/bench-forwarding` at 15cc5a1, on 32 idle cores: the median and range of three alternating runs. [Performance](figures-before-0.5.0.md#forwarding-speed) has the rivals
 from the same runs, and [the roofline](roofline.md#beside-earlier-versions) has the figures of 5db97ac that it gave before. f282650 cannot encrypt.
 
 | encrypted | 15cc5a1 | 723cb1e |

@@ -1,7 +1,7 @@
 # A benchmark of a gateway's real load
 
 **Problem.** The headline was 1.5 million packets a second, from a star of eight neighbours whose bundles were full, on a relay with
-eight cores. Its load counted packets and did not check them. [The manual](../docs/performance.md#forwarding-speed) has the new method.
+eight cores. Its load counted packets and did not check them. [The manual](figures-before-0.5.0.md#forwarding-speed) has the new method.
 
 ## What was tried
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Neap finds the best path among the tunnels that there are. But on real delays between cities, a mesh of hubs and near neighbours is about 50 ms from the best possible for one pair in a hundred. A full mesh would mend that, at the price of its hellos. So relays now measure direct paths, and open the few tunnels that matter. [The guide](../docs/guide/discover.md) says how that looks, and [the manual](../docs/performance.md#found-tunnels) has the final figures and the data's source.
+Neap finds the best path among the tunnels that there are. But on real delays between cities, a mesh of hubs and near neighbours is about 50 ms from the best possible for one pair in a hundred. A full mesh would mend that, at the price of its hellos. So relays now measure direct paths, and open the few tunnels that matter. [The guide](../docs/guide/discover.md) says how that looks, and [the manual](figures-before-0.5.0.md#found-tunnels) has the final figures and the data's source.
 
 The mechanism is the crate `finder`, which has no I/O or clock, and which both the simulator and the daemon run.
 

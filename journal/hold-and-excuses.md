@@ -55,7 +55,7 @@ Letting the ingress take small shortcuts past a vector that was refused room (3%
 ## Chasing seeds
 
 CI runs seeds 0 to 99, and most rows above came from one of them. Each is a real fault, but any change of timing also swaps one or two failing seeds for others. So those hundred are now
-tuned on, and say little: the rate on fresh seeds is in [performance](../docs/performance.md#random-networks). Three of the hundred are listed as known failures of `no_herding`, and one of Locality.
+tuned on, and say little: the rate on fresh seeds is in [performance](figures-before-0.5.0.md#random-networks). Three of the hundred are listed as known failures of `no_herding`, and one of Locality.
 
 ## What is left
 

@@ -50,4 +50,4 @@ Reading in place first took Linux 6.12's verifier from 215,000 steps to 674,000 
 
 ## The result
 
-[The figures](../docs/performance.md#relaying-in-the-kernel) miss the aims: XDP relays 1.15 times what the kernel forwards where 1.8 was wanted, and `tc` 0.54 times where 0.8 was. A packet takes 1,790 ns of the hub's core, against the 700 that the program takes by itself. The one profile is of a disturbed run, and gives the program half to two thirds of the driver's thread. So it runs at about half its speed on packets and counters that come from other cores' caches. It reads the whole payload for the checksum, which the kernel's forwarding and the prototype never touch. That is my guess at the gap, and it was not tested. The next steps would be to measure that with the sum left out, and to split the hub's core among the program, the meters of senders and the hellos.
+[The figures](figures-before-0.5.0.md#relaying-in-the-kernel) miss the aims: XDP relays 1.15 times what the kernel forwards where 1.8 was wanted, and `tc` 0.54 times where 0.8 was. A packet takes 1,790 ns of the hub's core, against the 700 that the program takes by itself. The one profile is of a disturbed run, and gives the program half to two thirds of the driver's thread. So it runs at about half its speed on packets and counters that come from other cores' caches. It reads the whole payload for the checksum, which the kernel's forwarding and the prototype never touch. That is my guess at the gap, and it was not tested. The next steps would be to measure that with the sum left out, and to split the hub's core among the program, the meters of senders and the hellos.

@@ -23,7 +23,7 @@ A node also calls back whoever dials it without a tunnel. That brings a new flee
 
 ## Size and time
 
-All figures are from the optimised development profile, on a machine with a load of 100 or more on 32 cores. [The manual](../docs/performance.md#the-directory) has the final ones.
+All figures are from the optimised development profile, on a machine with a load of 100 or more on 32 cores. [The manual](figures-before-0.5.0.md#the-directory) has the final ones.
 
 | reading a directory, ms | 900 nodes | 5,000 | sent, kB |
 |---|---|---|---|
