@@ -42,7 +42,7 @@ That triangle has round trips of 30 ms and 100 pings a second, on a rig outside 
 
 ## A thousand daemons
 
-The manual has all nine runs, of the ten new ones that were wanted. Their order was new, old, old, new, new, old, and then three new.
+Ten runs of the new build were wanted, and six fitted beside three of the old one. Their order was new, old, old, new, new, old, and then three new.
 
 | seed | 7321 | old | 7322 | old | 7323 | old | 7324 | 7325 | 7326 |
 |---|---|---|---|---|---|---|---|---|---|
@@ -52,6 +52,14 @@ The manual has all nine runs, of the ten new ones that were wanted. Their order 
 
 The last two runs took a quarter less processor time for daemons and a sixth less for the lab, so the VM had probably become faster. The old build was not run beside them.
 The flaps that the reports name are of returning nodes, at 60.8 to 62.7 s, just after the 10 s that the return excuses. Repair broke by waits of 11.0 and 13.4 s.
+
+**The start.** Among 15 daemons on an idle VM, the mean one ran for 0.225, 0.216 and 0.227 s before time 0. With `--no-kernel-relay` that was 0.036, 0.037 and 0.035, and the old build took 0.043, 0.040 and 0.040. So the kernel's relay costs each start 0.19 s, or about 8 s of 23 cores for a fleet, which matches the slower convergence. That it also causes the flaps at a site's return is a guess.
+
+**Without the kernel's relay,** seed 7323 converged and then collapsed. In its last seconds no packet arrived, daemons did not answer their sockets, and a limit of 200 s ended the lab. This was on another VM, which waited 125 s for its host during the run, and the old build was not run there. It resembles the saturated cores of seed 7314. We suspect the real-time forwarders of starving the control threads, and did not test that.
+
+**The commands** ran on seed 7371, in a valid run that lost nothing. The script then had three rounds, but the run ended during the second, so it now has one. Before that end the second round had 51 ms for `status`, 260 for `why`, and at most 32 for the others. `sla --fleet` exited with 3. This build lacks the fix of [bug 1660](bugs/bug-1660-month-summed-up-twice.md), and `scripts/bench-sla` was not run with it.
+
+Not run: 2,000 daemons, `--outage-probes heavy`, the main job without the kernel's relay, the search's families `crowds` and `rules`, and the commands that read an inventory.
 
 ## Forwarding
 
