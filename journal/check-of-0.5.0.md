@@ -101,3 +101,35 @@ One run had 50 packets a second each way between the two NATs, whose direct way 
 `neap sla --fleet` gave clear errors for an unknown tenant and for a span that is backwards or in the future. With a paused node it took 11 s, named the node and exited with 3.
 
 **Bug 1640.** After an upgrade the fleet's SLA counted a whole hour before a node's first record as lacking, so a fleet that was seven minutes old lacked 65. It was mended in 5134a603.
+
+## After the last fix
+
+These ran the release build of 0.5.0, with the code of 9392e95b. Five runs went side by side, on six cores each.
+
+The first five began just as another experiment saturated all cores for 107 s, through the whole upgrade. All were invalid, and daemons waited for a core for 15 to 53% of their time. They show what a starved host does to an upgrade.
+
+| timetable, seed | held | not held |
+|---|---|---|
+| together, 1 | 29 of 32 | The upgrade lost 9,715 packets on paths with room, others waited 3.1 s, and one route flapped. |
+| together, 5 | 32 of 32 | |
+| together, 6 | 28 of 32 | The upgrade lost 3,736 on paths with room, and the later changes some hundreds. After the experiment, a restart lost 38 of the confined tenant's on the full lines, and one median was 0.6 ms over its limit. The shaper was 13 ms late at p99. |
+| first, sealed, 1 | 24 of 24 | |
+| first, unsealed, 3 | 15 of 24 | The upgrade lost 4,888 on paths with room, and flows were dark for up to 14 s. Games, protection, flapping, safe restart and the SLA's median failed too. |
+
+In the last the witness also reported a loop. Its raw record shows two honest tracers: one waited 0.24 s at a relay, and was joined with the next, which took another path.
+
+The same five were then started once more, for that reason alone.
+
+**None of these is valid either.** The shapers were 2.5 to 5.5 ms late at p99, and cores stalled for 77 to 111 ms. In the two runs whose times were looked at, a flow on idle lines was late from 170 to 190 s, which points to the machine. So no valid run of this check exists for 0.5.0.
+
+| timetable, seed | held | not held | the upgrade lost, with room and on full lines |
+|---|---|---|---|
+| together, 1 | 27 of 32 | Herding, as below, and the game beside it. Flows with room lost 333 packets from 176 to 201 s. One median was 0.5 ms over its limit. The witness could not judge loops. | 0 and 97 |
+| together, 5 | 30 of 32 | The game's p99 was 42 ms over its least. One minute's p99 in the SLA was 17% low. | 0 and 54 |
+| together, 6 | 29 of 32 | The game's p99 was 67 ms over. Two minutes' p99 were 13 and 15% low. One flow with room lost 19 packets. | 0 and 16 |
+| first, sealed, 1 | 23 of 24 | Games' p99 were 28 to 53 ms over. | 0 and 160 |
+| first, unsealed, 3 | 23 of 24 | Games' p99 were 26 to 48 ms over. | 0 and 245 |
+
+With seeds 1 and 6 the witness also passed forged flaps, and with 6 a forged slow path, so those verdicts show nothing there. In all five no packet leaked or came twice, and no flow was dark for over 6.4 s. No sealed packet that the shaper followed looped or broke a rule.
+
+**Bug 1641, which is open.** With seed 1, at 201 s, a3 moved flows from one shaped line into the other, as "a faster path had room". Its heavy flows then lost up to 86% for the 29 s until the first fault, and the log shows no further move. That is a move back into a full line. It came some 15 s after the machine's stalls, and the guess is that those spoiled a measure of room or capacity. It was seen once, and was not traced.
