@@ -193,7 +193,8 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [Independent checks on separate machines](independent-check.md)
 - [One check of the grown system under faults](check-of-all-promises.md)
-- [The features of 0.5.0, checked together](check-of-0.5.0.md)
+- [The features of 0.5.0, checked together](check-of-0.5.0.md), and [the promises that it started from](promises-of-0.5.0.md)
+- [Real time gives way to a late control thread](real-time-gives-way.md)
 - [The outside cases before 0.5.0](the-cases-before-0.5.0.md)
 - [The package under systemd](package-under-systemd.md)
 - [Detours and capacity on real daemons](detours-on-real-daemons.md)

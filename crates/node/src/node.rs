@@ -595,6 +595,7 @@ impl Node {
     /// includes the grace, as far as it will last. Drops would pass for the tunnels' loss, and so bring yet more work.
     fn vouch(&self, now: Time) {
         let router = &self.cx.router;
+        self.cx.plane.set_late(router.lateness(now) > Span::ZERO);
         self.cx.plane.vouch(now + router.lateness(now).min(router.lateness(now + STANDS_IN_FOR)));
     }
 

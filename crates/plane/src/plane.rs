@@ -5,7 +5,7 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
 
 use anyhow::Context;
 use arc_swap::ArcSwap;
@@ -45,6 +45,7 @@ pub struct Plane {
     pub waits: Waits,
     pub waiting: Waiting,
     pub stand_in: StandIn,
+    is_late: AtomicBool,
     /// Whether the host's packets are still taken. Each batch holds this for reading until it is handed in.
     reads_host: RwLock<bool>,
     pub(crate) pacer: Pacer,
@@ -78,6 +79,7 @@ impl Plane {
             waits: Waits::default(),
             waiting: Waiting::new(io.clone()),
             stand_in: StandIn::default(),
+            is_late: false.into(),
             reads_host: true.into(),
             pacer: Pacer::new(),
             kernel_relay: Mutex::default(),
@@ -193,6 +195,15 @@ impl Plane {
     pub fn vouch(&self, now: Time) {
         self.good_until.store((now + TABLE_LIFE).0, Release);
         self.waiting.wake();
+    }
+
+    /// Whether the control thread is short of processor time. No forwarding thread may then run ahead of it.
+    pub fn is_late(&self) -> bool {
+        self.is_late.load(Relaxed)
+    }
+
+    pub fn set_late(&self, is_late: bool) {
+        self.is_late.store(is_late, Relaxed);
     }
 
     /// Leaves the host's further packets in the device, for the next daemon. Returns once the batches that are under

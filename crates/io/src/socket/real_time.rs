@@ -3,6 +3,7 @@
 //! Beside busy programs, an ordinary thread waits milliseconds for a core, whatever its nice value. A real-time thread
 //! waits for none. But it would starve the control thread and the host under a flood, and near its limit it does worse
 //! than an ordinary one, whose batches are longer. So it keeps that right only while it takes under half of a core.
+//! Many light forwarders on one machine can still fill its cores, so it also gives way while the control thread is late.
 
 use neap_core::{Span, Time};
 use neap_sys::scheduling;
@@ -39,7 +40,7 @@ impl RealTime {
         }
     }
 
-    /// Call this before the thread polls, or starts another, which would inherit its policy.
+    /// Call this while the control thread is late, and before the thread polls or starts another, which would inherit its policy.
     pub fn give_up(&mut self) {
         self.set(false);
     }

@@ -230,7 +230,7 @@ impl<'a> Worker<'a> {
             self.real_time.give_up();
             spawn(self.shared, rank)
         });
-        if pool.polls(self.rank) {
+        if pool.polls(self.rank) || plane.is_late() {
             self.real_time.give_up()
         } else {
             self.real_time.review(now)

@@ -235,3 +235,19 @@ fn a_late_host_forwards_through_a_turn_that_its_grace_covers_and_a_host_without_
     assert_eq!(stale_drops(5), 0);
     assert!(stale_drops(0) > 0);
 }
+
+#[test]
+fn the_forwarders_are_told_that_the_host_is_late_after_several_stalls_and_until_it_has_been_calm() {
+    let mut network = Network::running(2, &[(1, 2)]);
+    network.run_for(Span::secs(30));
+    let mut is_late_after = |stalls: usize, calm_s| {
+        for _ in 0..stalls {
+            network[1].long_turn = network.now..network.now + Span::millis(500);
+            network.run_for(Span::secs(1));
+        }
+        network.run_for(Span::secs(calm_s));
+        network[1].is_late()
+    };
+    let states = [(0, 0), (1, 0), (4, 0), (0, 60)].map(|(stalls, calm_s)| is_late_after(stalls, calm_s));
+    assert_eq!(states, [false, false, true, false]);
+}

@@ -270,6 +270,10 @@ impl Machine {
         self.daemon.is_some()
     }
 
+    pub fn is_late(&self) -> bool {
+        self.daemon.as_ref().unwrap().plane.is_late()
+    }
+
     /// Whether a program's packet for the address goes into the device.
     pub fn routes_to(&self, now: Time, address: IpAddr) -> bool {
         let now = self.clock.at(now);
