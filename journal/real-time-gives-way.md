@@ -4,7 +4,7 @@
 
 **The cause.** A forwarding thread kept real time while it took under half of a core. Thirty threads that each take a ninth of one all pass that test, and together leave the control threads nothing. The rule was meant to keep them from starving those, but asked the wrong thread.
 
-**The design.** The core already knows when its host is short of processor time, since it then asks its neighbours for grace. It now tells the plane, and the forwarder runs as an ordinary thread for as long as that lasts. That needs no new constant. One stall is not enough, and the stand-in keeps real time.
+**The design.** The core already knows when its host is short of processor time, since it then asks its neighbours for grace. It now tells the plane, and the forwarder runs as an ordinary thread for as long as that lasts. That needs no new constant. One stall is not enough, except while many routes settle. The stand-in keeps real time.
 
 ## The options
 
@@ -31,3 +31,4 @@ Never using real time is better still on saturated cores. But it gives up the ga
 - We first blamed the verifier for the slow return of a site. It does cost 0.18 s of each start, and so most of the fleet's slow start, but the return was quick again without any change to it.
 - A first comparison, on a machine that was busy with other daemons, lost 69 to 86% in every series and showed nothing.
 - One run of each is little, and the seeds were those that had shown the fault. The busy host, forwarding and the main job on idle cores were not timed again. A host that is not late runs as before.
+- A busy host that stalls twice for 60 ms loses real time for at least 16 s. A thread that takes over a quarter of a core does not get it back.
