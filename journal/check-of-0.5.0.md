@@ -133,3 +133,14 @@ The same five were then started once more, for that reason alone.
 With seeds 1 and 6 the witness also passed forged flaps, and with 6 a forged slow path, so those verdicts show nothing there. In all five no packet leaked or came twice, and no flow was dark for over 6.4 s. No sealed packet that the shaper followed looped or broke a rule.
 
 **Bug 1641, which is open.** With seed 1, at 201 s, a3 moved flows from one shaped line into the other, as "a faster path had room". Its heavy flows then lost up to 86% for the 29 s until the first fault, and the log shows no further move. That is a move back into a full line. It came some 15 s after the machine's stalls, and the guess is that those spoiled a measure of room or capacity. It was seen once, and was not traced.
+
+## After real time gave way
+
+[One more fix](real-time-gives-way.md) followed. Its author ran the unchanged check twice on the release build of 1bd0f72a, with seed 1 and twelve cores each, on an otherwise idle machine. Both runs were invalid, as a core stalled for 94 and 67 ms against a limit of 50. The shapers were only 0.1 ms late at p99.
+
+| timetable | held | not held |
+|---|---|---|
+| together | 31 of 32 | The witness could not judge loops, as it could not tell one of 11,436 tracers from other traffic. It reported no loop. |
+| first, sealed | 24 of 24 | |
+
+The games kept their delay in both, and bug 1641 did not come back.
