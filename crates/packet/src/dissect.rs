@@ -204,10 +204,23 @@ impl<'a> Dissection<'a> {
     /// For [`Fragments::share`](crate::fragments::Fragments::share).
     #[inline]
     pub(crate) fn fragments(&self) -> [Option<Fragment>; 2] {
-        match self.is_fragment {
-            true => [Fragment::of(self.inner), self.wrapper.and_then(|_| Fragment::of(self.outer))],
-            false => [None; 2],
+        match (self.is_fragment, self.wrapper) {
+            (false, _) => [None; 2],
+            (true, None) => [Fragment::of(self.outer, 0), None],
+            (true, Some((vni, _))) => {
+                [Fragment::of(self.inner, self.outer.hash_with(vni.into())), Fragment::of(self.outer, 0)]
+            }
         }
+    }
+
+    /// Whether it is a fragment, or wraps one.
+    pub(crate) fn is_fragment(&self) -> bool {
+        self.is_fragment
+    }
+
+    /// Whether the ports of its flow are in another fragment.
+    pub(crate) fn lacks_ports(&self) -> bool {
+        self.transport.is_later
     }
 
     #[inline]

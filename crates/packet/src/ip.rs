@@ -85,6 +85,8 @@ pub(crate) struct Transport<'a> {
     pub fragment: bool,
     /// It is a fragment, and not the first.
     pub is_later: bool,
+    /// It is a fragment, and not the last.
+    pub has_more: bool,
     /// What the fragments of one datagram have in common.
     pub identification: u32,
     /// From the transport header on. Empty in any fragment but the first.
@@ -224,6 +226,7 @@ impl<'a> IpView<'a> {
                 protocol: self.0[9],
                 fragment: fragment & 0x3fff != 0,
                 is_later: fragment & 0x1fff != 0,
+                has_more: fragment & 0x2000 != 0,
                 identification: u32::from_be_bytes([0, self.0[9], self.0[4], self.0[5]]),
                 bytes: &self.0[start..],
             };
@@ -232,6 +235,7 @@ impl<'a> IpView<'a> {
             protocol: self.0[6],
             fragment: false,
             is_later: false,
+            has_more: false,
             identification: 0,
             bytes: &self.0[V6_HEADER..],
         };
@@ -250,6 +254,7 @@ impl<'a> IpView<'a> {
                 protocol: next,
                 fragment: found.fragment || found.protocol == FRAGMENT,
                 is_later: found.protocol == FRAGMENT && u16::from_be_bytes([a, b]) >> 3 != 0,
+                has_more: found.has_more || found.protocol == FRAGMENT && b & 1 == 1,
                 identification: match (found.protocol, found.bytes) {
                     (FRAGMENT, &[_, _, _, _, a, b, c, d, ..]) => u32::from_be_bytes([a, b, c, d]),
                     _ => found.identification,

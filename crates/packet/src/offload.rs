@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use foldhash::quality::FixedState;
 
+use crate::dissect::Dissection;
 use crate::dissect::WRAPPER_PORTS;
 use crate::ip::{ACK, FIN, IpPacket, TCP, TCP_FLAGS, UDP, V4_HEADER, V6_HEADER, checksum};
 use crate::malformed::Malformed;
@@ -136,7 +137,8 @@ fn finish_checksum(transport: &mut [u8], offset: usize) {
 /// The hashes of a frame's destination and of its flow. A fragment does not show which flow it is of.
 pub fn hashes(frame: &mut [u8]) -> Option<(u64, Option<u64>)> {
     let packet = IpPacket::parse(frame.get_mut(FRAME_HEADER..)?).ok()?;
-    Some((FixedState::default().hash_one(packet.destination()), packet.known_flow()))
+    let flow = (!Dissection::of(&packet).is_fragment()).then(|| packet.flow_hash());
+    Some((FixedState::default().hash_one(packet.destination()), flow))
 }
 
 /// Gives `take` each packet that a frame stands for. They are built in place, each over the end of the last.

@@ -67,6 +67,10 @@ impl Classifier {
         self.compiled.metered(class)
     }
 
+    pub fn has_never(&self) -> bool {
+        self.compiled.has_never
+    }
+
     #[inline]
     pub fn count(&self, class: ClassId, bytes: usize) {
         // A fragment may have been told a class that this thread has no place for yet.

@@ -97,6 +97,8 @@ pub(super) struct Compiled {
     pub classes: Vec<ClassId>,
     /// Each class's word on metered tunnels, by [`ClassId::place`]. It is empty if none has one.
     pub metered: Vec<Option<Metered>>,
+    /// Some class may never use a metered tunnel.
+    pub has_never: bool,
 }
 
 impl Compiled {
@@ -172,8 +174,9 @@ impl Classes {
         state.has_high = configured.iter().any(|class| class.priority == Priority::High);
         state.protects = configured.iter().any(|class| class.protect);
         let edition = state.compiled.edition + 1;
+        let has_never = words.contains(&Some(Metered::Never));
         (state.configured, state.compiled) =
-            (copy, Compiled { edition, index, classes, metered: words }.into());
+            (copy, Compiled { edition, index, classes, metered: words, has_never }.into());
         self.edition.store(edition, Relaxed);
     }
 

@@ -85,7 +85,7 @@ impl Checker {
     /// Where a packet must stay that has just been found to be of this tenant.
     #[inline(always)]
     pub fn region(&mut self, tenants: &Tenants, packet: &IpPacket<'_>, tenancy: Tenancy) -> Region {
-        match self.rules.has_regions() && !tenants.is_empty() {
+        match self.has_regions(tenants) {
             true => self.find_region(tenants, packet, tenancy),
             false => Region::ANYWHERE,
         }
@@ -109,6 +109,23 @@ impl Checker {
         }
         let work_out = || tenants.regions.of(own().map(|it| &it.within));
         self.regions.get_or_insert_with(PairCache::new).recall(tenancy.position.into(), packet, work_out)
+    }
+
+    pub fn has_regions(&self, tenants: &Tenants) -> bool {
+        self.rules.has_regions() && !tenants.is_empty()
+    }
+
+    /// Narrows a packet's `own` region by that of every tenant whose VNI it, or the packet that it quotes, may be hiding.
+    #[cold]
+    pub fn region_of_any_vni(&self, tenants: &Tenants, packet: &IpPacket<'_>, own: Region) -> Region {
+        let outer = icmp::quote(packet).unwrap_or(packet.view());
+        if !self.has_regions(tenants) || !outer.transport().is_later {
+            return own;
+        }
+        let (rules, ends) = (&*self.rules, [outer.source(), outer.destination()]);
+        let vnis = rules.tenants().iter().filter_map(|it| it.vnis.first());
+        let confining = vnis.flat_map(|it| rules.confining(ends, Some(*it.start())));
+        tenants.regions.of(confining.map(|it| &it.within).chain(&tenants.regions.bounds(own)))
     }
 
     /// An ICMP error about a flow that this node has not seen passes only as any other packet of its sender's would.
@@ -137,7 +154,7 @@ impl Checker {
             let work_out = || self.rules.between([packet.source(), packet.destination()], vni);
             verdicts.recall(vni.unwrap_or(u32::MAX).into(), packet, work_out)
         })?;
-        let fragment = if self.rules.has_vnis() { Fragment::of(packet.view()) } else { None };
+        let fragment = if self.rules.has_vnis() { Fragment::of(packet.view(), 0) } else { None };
         // Only the first fragment has the VNI. Without that one the others are of no use, so they may pass.
         let of_first = fragment.map(|it| {
             tenants.fragments.share([Some(it), None], self.rules.tenancy(tenant).position.into()) as usize

@@ -25,7 +25,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use etherparse::PacketBuilder;
 use neap_core::{
-    Detours, Ended, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, RuleId, Sender, Span, Time,
+    Detours, Ended, Flow, FlowId, LinkId, Metered, NodeId, PathId, Priority, Rate, RuleId, Sender, Span, Time,
 };
 use parking_lot::Mutex;
 
@@ -98,9 +98,11 @@ pub struct Traffic {
     pub rule_totals: RuleTotals,
     flows: Arc<RateTable<FlowKey, FlowHeaders>>,
     senders: Arc<RateTable<SenderKey>>,
-    /// Where first fragments leave their flows, their labels, their anycast connections, and whether they went to a standby.
+    /// Where first fragments leave their flows, their labels, their terms, their anycast connections, and whether they went
+    /// to a standby.
     fragments: Fragments,
     label_fragments: Fragments,
+    terms_fragments: Fragments<Terms>,
     connection_fragments: Fragments,
     standby_fragments: Fragments,
     diverted: Diverted,
@@ -149,7 +151,11 @@ fn sender((_, ingress, dest, (priority, repair)): SenderKey, entry: &Entry<()>, 
 
 #[inline]
 fn flow_of(fragments: &Fragments, packet: &Dissection<'_>) -> FlowId {
-    let hash = fragments.share(packet.fragments(), packet.hash() as u32);
+    flow_id(fragments.share(packet.fragments(), packet.hash() as u32))
+}
+
+#[inline]
+fn flow_id(hash: u32) -> FlowId {
     FlowId(if hash < FlowId::BUCKET_IDS { hash + FlowId::BUCKET_IDS } else { hash })
 }
 
@@ -182,6 +188,7 @@ impl Traffic {
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
             label_fragments: Fragments::new(),
+            terms_fragments: Fragments::new(),
             connection_fragments: Fragments::new(),
             standby_fragments: Fragments::new(),
             diverted: Diverted::new(limit * Self::CONNECTIONS_PER_FLOW, mirror),
@@ -578,7 +585,23 @@ impl Recorder {
     #[inline(always)]
     pub(crate) fn terms(&mut self, packet: &IpPacket<'_>, (tenancy, class): (Tenancy, ClassId)) -> Terms {
         let region = self.checker.region(&self.traffic.tenants, packet, tenancy);
-        Terms { metered: self.classifier.metered(packet, class, tenancy), region }
+        let own = Terms { metered: self.classifier.metered(packet, class, tenancy), region };
+        match self.classifier.has_never() || self.checker.has_regions(&self.traffic.tenants) {
+            true => self.sure_terms(packet, own),
+            false => own,
+        }
+    }
+
+    /// The class and tenant of a later fragment may be guesses, and so may those of one that an ICMP error quotes. So it
+    /// has the terms of its datagram's first fragment, or else the strictest that any could have had.
+    #[inline(never)]
+    fn sure_terms(&self, packet: &IpPacket<'_>, own: Terms) -> Terms {
+        let quotes_later = icmp::quote(packet).is_some_and(|it| Dissection::of_view(it).lacks_ports());
+        let shared = self.traffic.terms_fragments.share_if_sure(Dissection::of(packet).fragments(), own);
+        shared.filter(|_| !quotes_later).unwrap_or_else(|| Terms {
+            metered: if self.classifier.has_never() { Metered::Never } else { own.metered },
+            region: self.checker.region_of_any_vni(&self.traffic.tenants, packet, own.region),
+        })
     }
 
     /// Gives the fate of the packet that has to wait for this.
@@ -615,7 +638,12 @@ impl Recorder {
         (class, rule): (ClassId, RuleId),
         detours: Option<&'a Detours>,
     ) -> Placement<'a> {
-        let flow = flow_of(&self.traffic.fragments, packet);
+        let (fragments, own) = (&self.traffic.fragments, packet.hash() as u32);
+        // A stray fragment may have a stricter rule than the flow that it would be taken for, and must not move that.
+        let flow = match rule >= RuleId::FIRST_FREE {
+            true => flow_id(fragments.share_if_sure(packet.fragments(), own).unwrap_or(own)),
+            false => flow_of(fragments, packet),
+        };
         let Some(detours) = detours else {
             return Placement {
                 dest,

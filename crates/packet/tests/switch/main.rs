@@ -12,6 +12,7 @@ mod mesh;
 mod queue;
 mod sealing;
 mod sources;
+mod strict_fragments;
 mod tenants;
 mod weights;
 
