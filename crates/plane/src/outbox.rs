@@ -35,6 +35,8 @@ struct LinkBuffer {
     bundled: usize,
     /// The longest bundle that it may be sent, or zero. This is looked up once in a batch.
     bundle_limit: usize,
+    /// As [`Outbox::is_node_busy`].
+    is_node_busy: bool,
     /// The bundle at the end of the bytes, while it can still grow, and its packets' DSCP and ECN.
     bundle: Option<(Bundle, u8)>,
     is_sealed: bool,
@@ -171,10 +173,18 @@ impl LinkBuffer {
     /// The same for one that may be a hop message, which joins only others of its way.
     fn extend_runs_of(&mut self, tunnel: &Tunnel, tos: u8, way: Option<u64>) {
         let is_same_way = std::mem::replace(&mut self.way, way) == way;
-        let may_join = || is_same_way && tunnel.takes_run();
         let (start, end) = (self.runs.last().map_or(0, |run| run.bytes.end), self.bytes.len());
         let (size, hop_limit) = (end - start, tunnel.hop_limit_for(&self.bytes[start..]));
-        match self.runs.last_mut().filter(|run| (run.tos, run.hop_limit) == (tos, hop_limit) && may_join()) {
+        // A kernel leaves a run to its daemon where the kind of tunnel changes. A pair of unlike packets is too little
+        // of a saving for that, unless this node is short of time.
+        let makes_pairs = self.is_node_busy || hop_limit.is_none() && way.unwrap_or(0) == 0;
+        let may_join = |run: &&mut Run| {
+            (run.tos, run.hop_limit) == (tos, hop_limit)
+                && is_same_way
+                && (makes_pairs || size == run.stride || run.datagrams() > 1)
+                && tunnel.takes_run()
+        };
+        match self.runs.last_mut().filter(may_join) {
             Some(run) if can_extend(run, size) => run.bytes.end = end,
             Some(run) if tunnel.session.is_none() && can_lead(run, &mut self.bytes) => {
                 self.bytes[run.bytes.start..].rotate_right(size);
@@ -260,7 +270,7 @@ pub struct Outbox {
     buffers: Vec<LinkBuffer>,
     /// For each link, where it is in those lists.
     places: Vec<Option<u16>>,
-    /// Small packets are bundled even on links that are not busy themselves.
+    /// Small packets are bundled even on links that are not busy themselves, and any two that fit make a run.
     pub is_node_busy: bool,
     /// That of the packet which is being relayed, as it came. Its twin may have been relayed by the kernel, unseen.
     pub(crate) likeness: Likeness,
@@ -345,6 +355,7 @@ impl Outbox {
                 buffers.push(LinkBuffer::default());
             }
             buffers[place].bundle_limit = tunnel.bundle_limit(*is_node_busy);
+            buffers[place].is_node_busy = *is_node_busy;
             place as u16
         });
         usize::from(*place)
@@ -474,6 +485,22 @@ mod tests {
             outbox.buffers[0].packets
         };
         assert_eq!([false, true].map(datagrams), [5, 2]);
+    }
+
+    #[test]
+    fn a_quiet_node_makes_no_run_of_two_unlike_packets_that_a_kernel_is_to_relay() {
+        let runs = |is_node_busy, way, sizes: &[usize]| {
+            let (mut buffer, tunnel) =
+                (LinkBuffer { is_node_busy, ..LinkBuffer::default() }, sealed_tunnel());
+            for &size in sizes {
+                buffer.bytes.extend(vec![0; size]);
+                buffer.extend_runs_of(&tunnel, 0, Some(way));
+            }
+            Vec::from_iter(buffer.runs.iter().map(Run::datagrams))
+        };
+        assert_eq!(runs(false, 7, &[1300, 100, 40, 700]), [1; 4]);
+        assert_eq!(runs(false, 7, &[1300, 1300, 100]), [3]);
+        assert_eq!([runs(true, 7, &[1300, 100]), runs(false, 0, &[1300, 100])], [[2]; 2]);
     }
 
     #[test]

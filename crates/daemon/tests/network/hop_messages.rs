@@ -98,7 +98,7 @@ fn full_packets_cross_whole_and_in_order_through_changes_of_keys_and_of_the_kind
         let is_enough = shares.iter().zip(tenths).all(|(&share, tenths)| share >= 10 * tenths);
         assert!(is_enough || !is_real_root(), "the kernels have relayed {shares:?} percent");
     };
-    // The ingress joins some of the packets into runs, which cannot change their kind of tunnel in a kernel.
+    // An ingress that is busy joins some of the packets into runs, which cannot change their kind of tunnel in a kernel.
     check_flow(2, [9, 5, 5]);
     world.run(1, "ip link set to2 gso_max_segs 1");
     check_flow(0, [9; 3]);
