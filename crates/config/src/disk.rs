@@ -1,4 +1,4 @@
-//! Replacing a file so that neither a reader nor a power cut finds it half written.
+//! The files in an operator's directories, which Neap does not have to itself.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -7,26 +7,12 @@ use std::path::{self, Path, PathBuf};
 use std::thread;
 
 use anyhow::Context;
-use neap_sys::sync;
 
 /// A disk commits the writes of so many threads together, where it would make each of thousands wait in turn.
 const WRITERS: usize = 32;
 
-/// Returns once the new contents are on the disk. Until then the file has its old ones.
-///
-/// The draft is `FILE.new`, so that no crash leaves more than one behind. That suits only a directory of our own.
-pub fn replace(file: &Path, contents: &[u8]) -> io::Result<()> {
-    let draft = &file.with_added_extension("new");
-    let mut written = File::create(draft)?;
-    written.write_all(contents)?;
-    // A file system may store the renaming before the contents, unless it is made to wait for them.
-    sync(&written)?;
-    fs::rename(draft, file)?;
-    sync(&File::open(directory(file)?)?)
-}
-
-/// The same for several files of one directory, which other people's files may be in. Each draft has a name that none of
-/// those has. No file is replaced until all the drafts are written.
+/// Does what [`neap_sys::disk::replace`] does, for several files of one directory that other people's files may be in. Each
+/// draft has a name that none of those has. No file is replaced until all the drafts are written.
 pub fn replace_among_others(files: &[(PathBuf, &str)]) -> anyhow::Result<()> {
     let failed = |file: &Path| format!("cannot write {}", file.display());
     let draft = |(file, text): &(PathBuf, &str)| -> io::Result<_> {

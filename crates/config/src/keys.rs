@@ -158,7 +158,7 @@ pub fn keygen(path: &Path) -> anyhow::Result<PublicKey> {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
         file => file.and_then(|mut file| {
             let written = file.write_all((BASE64_STANDARD.encode(bytes) + "\n").as_bytes());
-            written.and_then(|()| file.sync_all()).inspect_err(|_| drop(fs::remove_file(path)))
+            written.and_then(|()| neap_sys::disk::settle(path)).inspect_err(|_| drop(fs::remove_file(path)))
         }),
     }
     .with_context(|| format!("cannot write a key to {}", path.display()))?;

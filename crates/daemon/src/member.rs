@@ -1,13 +1,13 @@
 //! A pool's member before and after its run: the wait for its seat, and the note in `state_dir` of what has become of that.
 
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::{env, fs};
 
 use anyhow::{Context, ensure};
 use neap_api::text::Plain;
-use neap_config::{Config, Settings, disk};
+use neap_config::{Config, Settings};
 use neap_core::Span;
 use neap_node::{Joining, SeatEnd};
 use neap_pool::{Applicant, Seat};
@@ -43,10 +43,7 @@ pub fn last_seat(config: &Config) -> Option<(Seat, Option<SeatEnd>)> {
 pub fn note(config: &Config, end: Option<SeatEnd>) {
     let Some((path, seat)) = note_path(config).zip(config.seat.clone()) else { return };
     let text = serde_json::to_vec(&Note { seat, end }).expect("plain data serialises");
-    let write = |path: &Path| {
-        path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| disk::replace(path, &text))
-    };
-    if let Err(error) = write(&path) {
+    if let Err(error) = neap_sys::disk::replace(&path, &text) {
         tracing::warn!("cannot write {}: {error}", path.display());
     }
 }

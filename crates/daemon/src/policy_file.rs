@@ -93,8 +93,9 @@ fn keep_stored(path: &Path, mut policy: Arc<Policy>, later: &mpsc::Receiver<Arc<
     loop {
         policy = later.try_iter().last().unwrap_or(policy);
         if reported != Some((policy.digest, Ok(()))) || stamp() != written {
-            let outcome =
-                write(path, &policy).map_err(|error| format!("cannot write {}: {error}", path.display()));
+            let has_failed = matches!(reported, Some((_, Err(_))));
+            let outcome = write(path, &policy, has_failed)
+                .map_err(|error| format!("cannot write {}: {error}", path.display()));
             written = stamp();
             let report = Some((policy.digest, outcome.clone()));
             if reported != report {
@@ -113,12 +114,32 @@ fn keep_stored(path: &Path, mut policy: Arc<Policy>, later: &mpsc::Receiver<Arc<
     }
 }
 
-/// A file that is right already is left alone, so a disk that has since filled up still counts as having it.
-fn write(path: &Path, policy: &Policy) -> io::Result<()> {
+/// A file that is right already is only synced, so a disk that has since filled up still counts as having it. That is not enough
+/// once a write `has_failed`, as the file may then be right only in memory.
+fn write(path: &Path, policy: &Policy, has_failed: bool) -> io::Result<()> {
     let text = policy.text();
-    if path.is_file() && fs::read(path).is_ok_and(|present| present == text.as_bytes()) {
-        return Ok(());
+    match !has_failed && path.is_file() && fs::read(path).is_ok_and(|present| present == text.as_bytes()) {
+        true => neap_sys::disk::settle(path),
+        false => neap_sys::disk::replace(path, text.as_bytes()),
     }
-    path.parent().map_or(Ok(()), fs::create_dir_all)?;
-    disk::replace(path, text.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_looks_right_is_written_again_after_a_failure_and_only_then() {
+        let released =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released/d18e2f61/configs/fleet.policy");
+        let (policy, scratch) = (Policy::load(&released).unwrap(), tempfile::tempdir().unwrap());
+        let path = scratch.path().join("policy-1");
+        let [first, second, third] = [false, false, true].map(|has_failed| {
+            write(&path, &policy, has_failed).unwrap();
+            path.metadata().unwrap().ino()
+        });
+        assert!(first == second && second != third);
+    }
 }

@@ -160,7 +160,7 @@ impl Store {
         let written = self.disk.as_ref().map_or(Some(<_>::default()), |disk| {
             let file = &mut disk.lock().file;
             file.has_command = true;
-            file.written().map(drains)
+            file.written().map(drains).filter(|_| file.is_on_disk())
         });
         if Some(self.with(|state| drains(state))) == written { Ok(()) } else { self.write() }
     }
@@ -174,7 +174,8 @@ impl Store {
     /// Waits until the file is up to date. The first of a run of failures is logged.
     pub fn write(&self) -> anyhow::Result<()> {
         let mut disk = self.disk.as_ref().context("the configuration has no state_dir")?.lock();
-        let written = disk.file.written();
+        let is_on_disk = disk.file.is_on_disk();
+        let written = disk.file.written().filter(|_| is_on_disk);
         let Some(state) = self.with(|state| (Some(&*state) != written).then(|| state.clone())) else {
             return Ok(());
         };

@@ -4,6 +4,7 @@
 pub mod bpf;
 #[allow(unsafe_code)]
 pub mod descriptors;
+pub mod disk;
 pub mod journal;
 #[allow(unsafe_code)]
 mod pin;
@@ -22,7 +23,6 @@ use neap_core::{Span, Time};
 use nix::time::ClockId;
 
 pub use self::pin::pin;
-pub use self::sync::sync;
 
 /// The monotonic clock. This one runs on through a suspend, which the core must see as a pause.
 pub fn now() -> Time {

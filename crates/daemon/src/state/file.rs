@@ -10,6 +10,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use ipnet::IpNet;
 use neap_core::NodeId;
 use neap_node::saved::KnownNode;
+use neap_sys::disk;
 use serde::{Deserialize, Serialize};
 
 use super::contents::State;
@@ -65,6 +66,8 @@ pub struct StateFile {
     /// What the file held when it had this stamp.
     written: State,
     stamp: Option<Stamp>,
+    /// Whether that is known to be on the disk. There is none for a file that an earlier run has written.
+    is_on_disk: Option<bool>,
     /// The directory that it was in then. Another can take its place, as when a volume is mounted late.
     place: Option<Identity>,
     /// An operator has drained or undrained in this run, which is newer than anything in a file that the run missed.
@@ -113,6 +116,7 @@ impl StateFile {
                 held,
                 written: written.clone(),
                 stamp,
+                is_on_disk: None,
                 place,
                 has_command: false,
             },
@@ -147,6 +151,11 @@ impl StateFile {
         (stamp(&self.path) == self.stamp).then_some(&self.written)
     }
 
+    /// Whether what the file holds would outlast a power cut. It may wait for the disk.
+    pub fn is_on_disk(&mut self) -> bool {
+        *self.is_on_disk.get_or_insert_with(|| self.stamp.is_none() || disk::settle(&self.path).is_ok())
+    }
+
     /// A file that this run has missed, and that the next may well read, gives way only after a command.
     pub fn write(&mut self, state: State) -> anyhow::Result<()> {
         fs::create_dir_all(&self.dir)?;
@@ -161,10 +170,11 @@ impl StateFile {
         }
         self.held = new_hold.or(self.held.take());
         let stored = Stored { version: VERSION, id: Some(self.id.0), run: self.run, state };
-        neap_config::disk::replace(&self.path, &serde_json::to_vec_pretty(&stored)?)?;
+        disk::replace(&self.path, &serde_json::to_vec_pretty(&stored)?)?;
         // If another directory has taken the place during the wait for the disk, its file is not the one just written.
         let stamp = stamp(&self.path).filter(|_| place == self::place(&self.dir));
         (self.written, self.stamp, self.place) = (stored.state, stamp, place);
+        self.is_on_disk = Some(true);
         if let Some(Err(error)) = self.former.take().map(fs::remove_file) {
             tracing::warn!("cannot remove the state of this node's former id: {error}");
         }
