@@ -91,6 +91,8 @@ pub struct Host {
     /// What to announce: the configured prefixes, and those found in `announce_table`.
     pub record: Record,
     pub interfaces: BTreeMap<String, Interface>,
+    /// The index of the interface that has each address, but for those that datagrams cannot leave by.
+    pub lines: BTreeMap<IpAddr, u32>,
     /// The configured filter, with the host's own networks added.
     pub filter: Filter,
 }

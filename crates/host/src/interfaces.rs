@@ -49,6 +49,7 @@ struct Entry {
     is_lan: bool,
     is_loopback: bool,
     is_vrf: bool,
+    is_dummy: bool,
     /// It does more with a frame than pass it on, as a tunnel does.
     is_opaque: bool,
     remote: Option<Remote>,
@@ -189,6 +190,15 @@ impl Interfaces {
         others.flat_map(|&index| self.addresses(index)).map(|it| it.addr())
     }
 
+    /// The same without `lo` and dummies, which only hold addresses. Each comes with its interface.
+    pub fn lines(&self, except: u32) -> BTreeMap<IpAddr, u32> {
+        let lines =
+            self.all.iter().filter(|&(&index, it)| index != except && !it.is_loopback && !it.is_dummy);
+        lines
+            .flat_map(|(&index, _)| self.addresses(index).into_iter().map(move |it| (it.addr(), index)))
+            .collect()
+    }
+
     /// The routable addresses on every interface that is in no VRF.
     pub fn local_addresses(&self) -> impl Iterator<Item = IpAddr> {
         let indices = self.indices().filter(|&index| !self.is_in_vrf(index));
@@ -229,6 +239,7 @@ impl Interfaces {
                         LinkAttribute::Other(info) if info.kind() == libc::IFLA_LINKINFO => {
                             entry.remote = Remote::of(info.value());
                             entry.is_vrf = is_kind(&info, "vrf");
+                            entry.is_dummy = is_kind(&info, "dummy");
                             entry.is_opaque =
                                 !["veth", "macvlan", "vlan", "bridge"].iter().any(|it| is_kind(&info, it));
                         }

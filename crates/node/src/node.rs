@@ -384,6 +384,7 @@ impl Node {
         let filter = host.filter.announcing(&host.record.prefixes);
         self.announce(now, host.record);
         self.peers.set_interfaces(now, &mut self.cx.router, &host.interfaces);
+        self.peers.set_lines(&self.cx.router, &host.lines);
         self.prefixes.set_host_filter(&mut self.cx, now, filter);
     }
 

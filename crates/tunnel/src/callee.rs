@@ -1,7 +1,8 @@
 //! Which of several tunnels to one peer a call is for. They share a key, so the addresses must tell.
 //!
 //! A provider can give the peer an address that no tunnel lists. Such a call gets a tunnel that is down, once the
-//! addresses that are listed have had time to bring that up.
+//! addresses that are listed have had time to bring that up. Where only some of the tunnels are metered, the call says which
+//! kind it wants. One that does not say is taken for the metered kind while such a tunnel is down.
 
 use neap_core::{LinkId, Span, Time};
 
@@ -36,6 +37,13 @@ pub fn callee(now: Time, call: &Handshake, tunnels: &[(LinkId, &Dialer, bool)]) 
     }
     let mut far_ends = tunnels.iter().filter_map(|&(_, dialer, up)| dialer.far_end().filter(|_| up));
     let is_clone = far_ends.any(|it| !it.shares_daemon_with(sender));
+    let has = |wanted, only_down: bool| {
+        admitting
+            .iter()
+            .any(|&&(_, dialer, up)| dialer.is_the_metered_one == Some(wanted) && !(only_down && up))
+    };
+    let other_kind = sender.is_metered.filter(|&it| has(it, false)).map(|it| !it);
+    let is_in_doubt = sender.is_metered.is_none() && has(true, true);
     let claim = |dialer: &Dialer, up: bool| {
         let (locator, last) = (&dialer.locator, dialer.locator.inward());
         let is_held = up || locator.is_on_probation(now);
@@ -50,7 +58,9 @@ pub fn callee(now: Time, call: &Handshake, tunnels: &[(LinkId, &Dialer, bool)]) 
             true => Claim::HeldElsewhere,
             false if locator.lists(path.remote) => Claim::ListsTheAddress,
             false if is_clone => return None,
+            false if other_kind.is_some() && dialer.is_the_metered_one == other_kind => return None,
             false if was_there || was_its_far_end => Claim::HadTheCaller,
+            false if is_in_doubt && dialer.is_the_metered_one == Some(false) => return None,
             false if now - dialer.last_up() >= RESERVED_FOR => Claim::Vacant,
             false => Claim::Reserved,
         })

@@ -13,11 +13,11 @@ use neap_core::{LinkId, Span, Time};
 use neap_packet::path::Path;
 
 use super::data_keys::DataKeys;
-use super::handshake::{Budget, Handshake, HandshakeGuard, Identity, Vetted};
+use super::handshake::{Budget, Handshake, HandshakeGuard, Identity, LONGEST, Vetted};
 use super::handshaker::{Handshaker, Promotion, Transmit};
 use super::locator::Locator;
 use super::message::{Index, Refused};
-use super::sender::Sender;
+use super::sender::{Sender, say_if_metered};
 use super::session::Session;
 
 pub struct Dialer {
@@ -25,6 +25,8 @@ pub struct Dialer {
     pub locator: Locator,
     /// For handshake messages from the peer's addresses.
     pub budget: Budget,
+    /// Whether our configuration has it metered, if that tells it from another tunnel to the same peer.
+    pub is_the_metered_one: Option<bool>,
     handshaker: Handshaker,
     /// A step has a copy of the handshaker, which will take the place of this one.
     is_busy: bool,
@@ -77,6 +79,7 @@ impl Dialer {
             session: Arc::default(),
             locator,
             budget: Budget::new(20, Span::millis(100)),
+            is_the_metered_one: None,
             handshaker: Handshaker::new(now, guard.identity(), link, random),
             is_busy: false,
             reloaded: None,
@@ -213,7 +216,12 @@ impl Dialer {
         self.follow_promotion(promotion);
         // A challenge may have begun or ended.
         self.publish();
-        step.to_send.iter().for_each(|(message, path)| transmit(message, *path));
+        for (mut message, path) in step.to_send {
+            if let Some(is_metered) = self.is_the_metered_one.filter(|_| message.len() == LONGEST) {
+                say_if_metered(&mut message, is_metered);
+            }
+            transmit(&message, path);
+        }
         step.has_agreed
             .map(|has_agreed| step.received.filter(|_| has_agreed).map(|(message, _)| message.path))
     }

@@ -19,6 +19,7 @@ use neap_config::{Bind, Endpoint};
 use neap_core::{Span, Time};
 use neap_packet::path::{LISTENING, Path, mapped};
 
+use super::lines::{Line, Lines, LinesByAddress};
 use super::lookup::Lookup;
 use super::parallel::{
     Parallel, SCOUT, SCOUT_ANSWER, Scouting, Seat, Sibling, is_same_family, unlikeness, usual_source,
@@ -63,6 +64,8 @@ struct Found {
     /// As datagrams arrive, and as ours leave.
     inward: Path,
     outward: Path,
+    /// The line that has, or last had, the address that they arrive at.
+    line: Option<Line>,
     /// Whether the host still has the address that they leave from. It is `None` for one that it has never listed.
     has_source: Option<bool>,
     /// When the kernel was last asked which source it prefers, if that was ours when the path was taken.
@@ -94,6 +97,7 @@ pub struct Locator {
     pub spare: Option<u8>,
     /// Whether the link is in an epoch.
     pub up: bool,
+    lines: Lines,
     found: Option<Found>,
     /// For how long a path on which the peer has not been heard is kept while it is heard on another.
     insists_for: Span,
@@ -129,6 +133,7 @@ impl Locator {
             parallel: None,
             spare: None,
             up: false,
+            lines: Lines::default(),
             found: None,
             insists_for: FOLLOWS_WITHIN,
             second_choice: None,
@@ -156,12 +161,43 @@ impl Locator {
 
     /// How our datagrams leave.
     pub fn path(&self) -> Option<Path> {
-        let Found { outward, has_source, .. } = self.found.filter(|_| self.is_ready())?;
+        let Found { outward, has_source, line, .. } = self.found.filter(|_| self.is_ready())?;
         Some(Path {
-            device: self.device,
+            device: self.device_for(line),
             local: outward.local.filter(|_| has_source != Some(false)),
             ..outward
         })
+    }
+
+    /// The device that datagrams must name, if their source belongs to this line.
+    fn device_for(&self, line: Option<Line>) -> Option<Line> {
+        self.device.or(line.filter(|&it| self.lines.must_keep_to(it, self.bind.is_some())))
+    }
+
+    /// Says whether the path has changed.
+    pub fn set_lines(&mut self, lines: Lines) -> bool {
+        let before = self.path();
+        self.found.iter_mut().for_each(|found| found.line = lines.of(found.inward.local).or(found.line));
+        self.lines = lines;
+        self.path() != before
+    }
+
+    /// The line that `bind` names, and the address if it names one.
+    pub fn bound_line(&self, by_address: &LinesByAddress) -> Option<(Line, Option<Ipv6Addr>)> {
+        let address = self.bound_address();
+        Some((self.device.or_else(|| by_address.get(&address?).copied())?, address))
+    }
+
+    /// Whether this address of the host's is on a line that the tunnel must leave to metered ones.
+    fn is_for_metered(&self, local: impl FnOnce() -> Option<Ipv6Addr>) -> bool {
+        self.bind.is_none()
+            && self.lines.has_reserved()
+            && self.lines.forbids(local(), self.found.and_then(|it| it.line))
+    }
+
+    /// Whether the host's routes lead to the peer only by such a line.
+    pub fn is_routed_by_metered_line(&self) -> bool {
+        self.addresses().next().is_some_and(|remote| self.is_for_metered(|| usual_source(remote)))
     }
 
     /// Leaves the choice of a source to the kernel while the host no longer `has` the address that the peer called, so
@@ -219,7 +255,7 @@ impl Locator {
         };
         let local = self.scouting.poll(now, self.parallel.as_ref()?, seat, can_afford)?;
         self.may_have_scouted |= Some(local) != self.home;
-        Some(Path { local: Some(local), ..Path::to(seat.remote, LISTENING) })
+        Some(self.reply(&Path { local: Some(local), ..Path::to(seat.remote, LISTENING) }))
     }
 
     /// A path to another of the peer's addresses, if it is time to try that. Parallel tunnels have one address each.
@@ -235,13 +271,7 @@ impl Locator {
             it.ip() != present.remote.ip() && local.is_none_or(|local| is_same_family(local, *it.ip()))
         });
         let path = |remote| Path { remote, local, ..present };
-        let path = self.race.poll(
-            now,
-            least_round_trip.filter(|_| self.up),
-            || others.map(path).collect(),
-            can_afford,
-        )?;
-        Some(Path { device: self.device, ..path })
+        self.race.poll(now, least_round_trip.filter(|_| self.up), || others.map(path).collect(), can_afford)
     }
 
     /// A path from the address that the kernel has come to prefer on the bound device, as temporary IPv6 addresses are
@@ -283,7 +313,7 @@ impl Locator {
     /// Whether the configuration lets this tunnel take the path that a datagram came by.
     pub fn admits(&self, path: &Path) -> bool {
         let bound = match self.bind {
-            None => true,
+            None => !self.is_for_metered(|| path.local),
             Some(Bind::Address(_)) => path.local == self.bound_address(),
             Some(Bind::Device(_)) => self.device.is_some() && path.device == self.device,
         };
@@ -297,7 +327,7 @@ impl Locator {
 
     /// The way back for a datagram, from the address that it came to.
     pub fn reply(&self, path: &Path) -> Path {
-        Path { device: self.device, ..*path }
+        Path { device: self.device_for(self.lines.of(path.local)), ..*path }
     }
 
     pub fn is_quiet(&self, now: Time) -> bool {
@@ -431,6 +461,7 @@ impl Locator {
         self.found = Some(Found {
             inward,
             outward,
+            line: self.lines.of(inward.local),
             has_source: None,
             preference_checked: (may_scout && is_preferred()).then_some(now),
             since: now,
@@ -490,7 +521,7 @@ impl Locator {
             .flat_map(Parallel::others)
             .filter_map(|it| it.source);
         for remote in self.addresses().filter(|_| self.is_ready()) {
-            let from = |local, socket| Path { remote, local, device: self.device, socket };
+            let from = |local, socket| self.reply(&Path { remote, local, device: None, socket });
             let sources = self.sources(remote);
             usual.extend(sources.iter().map(|&local| from(local, LISTENING)));
             if let Some(socket) = self.spare.filter(|_| afresh && self.lists(remote)) {
@@ -502,6 +533,11 @@ impl Locator {
                 let locals = sources.iter().copied().take(1).chain(shared.map(Some));
                 spare.extend(locals.map(|local| from(local, socket)));
             }
+        }
+        for paths in [&mut usual, &mut spare] {
+            let source =
+                |it: &Path| it.local.or_else(|| usual_source(it.remote).filter(|_| it.device.is_none()));
+            paths.retain(|it| !self.is_for_metered(|| source(it)));
         }
         if afresh_since.is_some_and(|first| SPARE_FIRST.contains(&(nth - first))) && !spare.is_empty() {
             return Some(spare[0]);

@@ -6,6 +6,8 @@ use super::message::Index;
 
 /// A message ends with WireGuard's second MAC. Unless that answers a cookie, it is zero and nobody checks it.
 const MAC: usize = 16;
+const NOT_METERED: u64 = 1;
+const METERED: u64 = 2;
 
 /// Puts the number of the daemon's run in place of the second MAC, if the message has none.
 pub(super) fn sign(message: &mut [u8], run: u64) {
@@ -14,19 +16,31 @@ pub(super) fn sign(message: &mut [u8], run: u64) {
     }
 }
 
+/// Has a signed call say whether it is for a metered tunnel. That takes the byte in front of the run's number.
+pub(super) fn say_if_metered(call: &mut [u8], is_metered: bool) {
+    if let Some([0, 0, 0, 0, 0, 0, 0, word @ 0, ..]) = call.last_chunk_mut::<MAC>() {
+        *word = if is_metered { METERED } else { NOT_METERED } as u8;
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Sender {
     index: Index,
     /// It is unknown if a cookie has taken its place.
     run: Option<u64>,
+    /// A call says this only if some of its daemon's tunnels to us are metered, and some are not.
+    pub is_metered: Option<bool>,
 }
 
 impl Sender {
     /// Takes an initiation or a response.
     pub fn of(message: &[u8]) -> Self {
+        let mac = message.last_chunk().map_or(u128::MAX, |&mac| u128::from_be_bytes(mac));
+        let word = (mac >> u64::BITS) as u64;
         Self {
             index: Index::of_keys(u32::from_le_bytes(std::array::from_fn(|at| message[4 + at]))),
-            run: message.last_chunk().and_then(|&mac| u128::from_be_bytes(mac).try_into().ok()),
+            run: (word <= METERED).then_some(mac as u64),
+            is_metered: [NOT_METERED, METERED].contains(&word).then_some(word == METERED),
         }
     }
 

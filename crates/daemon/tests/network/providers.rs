@@ -1,6 +1,7 @@
 //! Hosts with several addresses, or with several ways out.
 
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
 
 use neap_api::control::PeerState;
 use nix::sys::signal::Signal;
@@ -114,4 +115,67 @@ fn a_called_node_that_is_bound_to_a_device_stays_up_behind_a_firewall_when_it_ga
 #[test]
 fn so_does_one_that_calls_too() {
     gain_an_address_behind_a_firewall(Some("fd00:23::3"));
+}
+
+/// Node 1 has a wired line and a mobile one to the router, and masquerades on both. Its first tunnel to node 3 is not
+/// metered and has this `bind`. The metered one leads to `far`, which is node 3 too or a neighbour of that.
+fn lose_the_wired_line(bind: Option<&str>, far: usize) {
+    let mut world = World::new(4, &[(3, 4)]);
+    world.plug(3, 4);
+    [(1, 2), (2, 3), (2, 4)].into_iter().for_each(|(a, b)| world.wire(a, b));
+    world.plug_named((1, "mobile"), (2, "mobile"));
+    world.run(2, "sysctl -w net.ipv4.ip_forward=1 && ip address add 192.168.99.2/24 dev mobile");
+    for hub in [3, 4] {
+        world.run(hub, &format!("ip route add default via 192.168.2{hub}.2"));
+        world.run(hub, &format!("ip address add 192.168.2{hub}.7/24 dev to2"));
+    }
+    world.run(1, "ip address add 192.168.99.1/24 dev mobile && ip route add default via 192.168.12.2");
+    world.run(1, "ip route add default via 192.168.99.2 metric 700");
+    world.run(1, "nft 'table ip nat { chain c { type nat hook postrouting priority 100; oifname != neap0 masquerade; }; }'");
+    match bind {
+        Some(bind) => world.befriend_from(1, 3, Some("192.168.23.3"), bind),
+        None => world.befriend(1, 3, Some("192.168.23.3")),
+    }
+    world.befriend_from(3, 1, None, "192.168.23.3");
+    world.befriend_from(1, far, Some(&format!("192.168.2{far}.7")), "mobile");
+    let rules =
+        "metered = true\n[[class]]\nname = 'backup'\nmatch = [{ ports = [5300] }]\nmetered = 'never'\n";
+    fs::write(world.path(1, "toml"), world.read(1, "toml") + rules).unwrap();
+    world.befriend_from(far, 1, None, &format!("192.168.2{far}.7"));
+    [1, 3, 4].into_iter().for_each(|node| world.start(node));
+    world.converge();
+    let are_up =
+        |count| world.until("the tunnels follow the lines", || world.status(1).unwrap().peers_up == count);
+    are_up(2);
+    let mut dead = 0..0;
+    let arrived = world.with_flow(&[1000], |sent| {
+        world.until_more(sent, 2000);
+        world.run(1, "ip link set to2 down");
+        dead.start = sent.load(Relaxed);
+        are_up(1);
+        // The tunnel has had time to call by each of its paths.
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        world.ping(1, 3);
+        dead.end = sent.load(Relaxed);
+        world.run(1, "ip link set to2 up && ip route add default via 192.168.12.2");
+        are_up(2);
+        world.until_more(sent, 10_000);
+    });
+    assert_eq!(arrived.iter().filter(|it| dead.contains(it)).count(), 0, "they crossed the mobile line");
+    assert!(arrived[0] < dead.start && arrived.last() > Some(&dead.end));
+}
+
+#[test]
+fn a_tunnel_that_is_bound_to_an_address_does_not_fall_back_on_a_metered_tunnels_line() {
+    lose_the_wired_line(Some("192.168.12.1"), 3);
+}
+
+#[test]
+fn nor_does_one_without_bind() {
+    lose_the_wired_line(None, 3);
+}
+
+#[test]
+fn nor_one_to_another_peer() {
+    lose_the_wired_line(None, 4);
 }

@@ -353,7 +353,8 @@ impl Reconciler {
         let broadcasts = self.interfaces.broadcasts(index);
         let filter = Filter { attached, broadcasts, in_tenants, ..self.config.filter.clone() };
         let record = self.subnets.record(&self.config);
-        let host = Host { config: self.config.clone(), record, interfaces: by_name, filter };
+        let lines = self.interfaces.lines(index);
+        let host = Host { config: self.config.clone(), record, interfaces: by_name, lines, filter };
         self.seal.invalidate();
         if host != self.host {
             if host.filter.attached != self.host.filter.attached {

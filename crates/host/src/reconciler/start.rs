@@ -187,6 +187,7 @@ impl Reconciler {
                 config: config.clone(),
                 record: config.record(),
                 interfaces: BTreeMap::new(),
+                lines: BTreeMap::new(),
                 filter: Filter::default(),
             },
             memory: inheritance.memory.clone(),

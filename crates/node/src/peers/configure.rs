@@ -98,7 +98,8 @@ impl Peers {
                         }
                     }
                     peer.name.clone_from(&kept.name);
-                    cx.router.set_link_metered(now, link, kept.metered == Some(true));
+                    peer.metered = kept.metered == Some(true);
+                    cx.router.set_link_metered(now, link, peer.metered);
                     if std::mem::replace(&mut peer.bandwidth, kept.bandwidth) != kept.bandwidth {
                         cx.router.set_capacity(now, link, kept.bandwidth);
                     }
@@ -123,6 +124,7 @@ impl Peers {
         }
         cx.out.update(Update::Peers(self.saved.clone()));
         self.group_parallels();
+        self.keep_off_metered_lines(&cx.router);
         self.share_out_addresses(cx, now, overlay);
         self.addresses.have_changed = true;
         self.next_tend = now;
@@ -187,6 +189,9 @@ impl Peers {
             name: config.name.clone(),
             kind: config.kind.clone(),
             bandwidth: config.bandwidth,
+            metered: config.metered == Some(true),
+            was_metered: false,
+            is_kept_off_metered_line: false,
             drained,
             serial: self.serial,
             way,

@@ -6,6 +6,7 @@ mod dialers;
 mod fair_queue;
 mod handshakes;
 mod links;
+mod metered;
 mod peer;
 mod saving;
 mod spare;
@@ -24,7 +25,7 @@ use neap_packet::RateLimit;
 use neap_packet::path::Path;
 use neap_packet::sizing::ProbeBudget;
 use neap_plane::{LinkMeter, Tunnels};
-use neap_tunnel::{Dialer, HandshakeGuard};
+use neap_tunnel::{Dialer, HandshakeGuard, LinesByAddress};
 
 use self::addresses::Addresses;
 use self::fair_queue::FairQueue;
@@ -88,6 +89,9 @@ pub struct Peers {
     by_key: BTreeMap<PublicKey, Vec<LinkId>>,
     /// The tunnels that are not the only one to their peer, in groups that have the same siblings.
     groups: Vec<Vec<LinkId>>,
+    lines: Arc<LinesByAddress>,
+    /// Whether any tunnel was metered when the locators were last told of the lines.
+    has_metered: bool,
     scouts: RateLimit,
     spare: SparePort,
     saved: SavedPeers,
@@ -118,6 +122,8 @@ impl Peers {
             endpoints: BTreeSet::new(),
             by_key: BTreeMap::new(),
             groups: Vec::new(),
+            lines: Arc::default(),
+            has_metered: false,
             scouts: RateLimit::new(SCOUTS_AT_ONCE, SCOUT_EVERY),
             spare: SparePort::default(),
             saved,

@@ -38,6 +38,11 @@ pub struct Peer {
     pub name: String,
     pub kind: PeerKind,
     pub bandwidth: Option<Rate>,
+    /// Whether this end says that it is metered, and whether either did when it was last up.
+    pub(super) metered: bool,
+    pub(super) was_metered: bool,
+    /// It is down because the host's routes would put it on a metered tunnel's line, and the log has said so.
+    pub(super) is_kept_off_metered_line: bool,
     /// By this end.
     pub drained: bool,
     /// How often its link has gone down.
@@ -91,6 +96,10 @@ impl Peer {
 
     pub fn dialer_mut(&mut self) -> Option<&mut Dialer> {
         if let Way::Encrypted(dialer) = &mut self.way { Some(dialer) } else { None }
+    }
+
+    pub(super) fn is_metered(&self) -> bool {
+        self.metered || self.was_metered
     }
 
     /// Also for an interface that does not work yet: what arrives on it is early, but from no stranger.

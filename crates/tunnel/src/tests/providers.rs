@@ -7,7 +7,7 @@ use rand::RngExt;
 
 use super::REPAIR;
 use super::holding::for_many_seeds;
-use super::hosts::{Hosts, ip};
+use super::hosts::{Hosts, Tunnel, ip};
 
 impl Hosts {
     /// Host 0 calls the two addresses of host 1, which lists no endpoints.
@@ -146,5 +146,27 @@ fn a_tunnel_goes_back_to_an_address_that_it_has_had() {
         hosts.hosts[0].addresses.push(ip(32));
         hosts.run(REPAIR * 2);
         assert_eq!(hosts.sources(), [Some(ip(16)), Some(ip(32))]);
+    });
+}
+
+#[test]
+fn a_call_from_an_unlisted_address_gets_a_tunnel_that_is_metered_if_the_callers_is() {
+    for_many_seeds(30, |hosts| {
+        let (metered, first_up) = (hosts.rng.random_range(0..2), hosts.rng.random_range(0..2));
+        hosts.add(1, &[16, 32]);
+        hosts.add(2, &[17]);
+        for (link, own) in [16, 32].into_iter().enumerate() {
+            hosts.list(0, 1, Some(17), Some(own));
+            hosts.list(1, 0, Some(own + 100), None);
+            for host in &mut hosts.hosts {
+                host.tunnels[link].dialer.is_the_metered_one = Some(link == metered);
+            }
+        }
+        hosts.failed = vec![ip([32, 16][first_up])];
+        hosts.run(REPAIR);
+        hosts.failed.clear();
+        hosts.run(REPAIR);
+        let far_end = |it: &Tunnel| Some(*it.dialer.locator.path().filter(|_| it.up)?.remote.ip());
+        assert!(hosts.hosts[1].tunnels.iter().map(far_end).eq([Some(ip(16)), Some(ip(32))]));
     });
 }

@@ -206,7 +206,7 @@ impl Machine {
             roles.suspended = true;
         }
         let filter = Filter { attached: self.attached.clone(), ..config.filter.clone() };
-        Host { record, filter, interfaces: self.interfaces.clone(), config }
+        Host { record, filter, interfaces: self.interfaces.clone(), lines: Default::default(), config }
     }
 
     fn settings(&self) -> &Settings {
