@@ -16,7 +16,7 @@ use neap_api::control::policy::Packed;
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Status, sla};
 use neap_api::map::{FleetMap, NodeState};
 use neap_config::policy::Policy;
-use neap_history::sla::{FleetSum, Holding, Share, Store};
+use neap_history::sla::{FleetSum, Holding, Neighbour, Share, Store};
 
 const AT_ONCE: usize = 48;
 /// A reply is lost with any of its datagrams, so each failure halves the size of the parts.
@@ -98,10 +98,19 @@ fn fetch(daemon: &dyn Daemon, node: u16, question: &Question) -> Result<Vec<u8>,
 }
 
 /// Brings a gateway's copy of one member's records up to date.
-pub fn copy_records(daemon: &dyn Daemon, own: &Store, member: u16, is_leaving: bool) -> Result<(), String> {
-    own.copy_from(is_leaving, |copied| {
+pub fn copy_records(
+    daemon: &dyn Daemon,
+    own: &Store,
+    member: &Neighbour,
+    is_leaving: bool,
+) -> Result<(), String> {
+    own.copy_from(member, is_leaving, |copied| {
         let number = getrandom::u32().map_err(|error| error.to_string())?;
-        fetch(daemon, member, &Question { number, query: sla::Query::default(), about: About::Files(copied) })
+        fetch(
+            daemon,
+            member.id,
+            &Question { number, query: sla::Query::default(), about: About::Files(copied) },
+        )
     })
 }
 
@@ -138,7 +147,9 @@ fn add_former_members(
             Ok(shares) => {
                 shares.into_iter().for_each(|it| sum.add(&format!("former members at {}", gateway.name), it))
             }
-            Err(why) => sum.add_unheard(&gateway.name, site_of(daemon, gateway.id).as_deref(), why),
+            Err(why) => {
+                sum.add_unheard((gateway.id, &gateway.name), site_of(daemon, gateway.id).as_deref(), why)
+            }
         }
     }
 }
@@ -173,8 +184,8 @@ pub fn gather(
         let records = share.as_ref().map_or((None, false), |it| (it.mark, it.has_copies));
         let mut sum = sum.lock().expect("no thread panics with the lock");
         match share {
-            Ok(share) => sum.add(name, share),
-            Err(why) => sum.add_unheard(name, site.as_deref(), why),
+            Ok(share) => sum.add_own(*id, name, share),
+            Err(why) => sum.add_unheard((*id, name), site.as_deref(), why),
         }
         progress(done.fetch_add(1, Relaxed) + 1, nodes.len());
         records

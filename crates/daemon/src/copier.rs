@@ -7,8 +7,9 @@ use std::{io, thread};
 
 use neap_api::control::{self, Answer, Error, Request};
 use neap_cli::fleet_sla::copy_records;
-use neap_core::{ErrandId, NodeId};
+use neap_core::ErrandId;
 use neap_history::Archive;
+use neap_history::sla::Neighbour;
 
 use crate::inbox::{Command, Inbox};
 use crate::recall::ReplyTo;
@@ -17,7 +18,7 @@ use crate::recall::ReplyTo;
 const MOST_WAITING: usize = 1024;
 
 /// The members, and who is told when their records have been copied.
-pub type Job = (Vec<NodeId>, ReplyTo);
+pub type Job = (Vec<Neighbour>, ReplyTo);
 
 /// This daemon, without the way through its socket.
 struct Own(Arc<Inbox>);
@@ -56,17 +57,18 @@ pub fn start(
             let (jobs, mut members) =
                 (Vec::from_iter([first].into_iter().chain(waiting.try_iter())), BTreeMap::new());
             for (named, reply_to) in &jobs {
-                named
-                    .iter()
-                    .for_each(|&it| *members.entry(it).or_default() |= !matches!(reply_to, ReplyTo::Nobody));
+                for member in named {
+                    members.entry(member.id).or_insert((member, false)).1 |=
+                        !matches!(reply_to, ReplyTo::Nobody);
+                }
             }
-            let members = Vec::from_iter(members);
-            let copy = |&(member, is_leaving): &(NodeId, bool)| {
-                (member, copy_records(&daemon, &history.sla, member.0, is_leaving))
+            let members = Vec::from_iter(members.into_values());
+            let copy = |&(member, is_leaving): &(&Neighbour, bool)| {
+                (member.id, copy_records(&daemon, &history.sla, member, is_leaving))
             };
             let outcomes = BTreeMap::from_iter(control::for_each(&daemon, &members, copy));
             for (named, reply_to) in jobs {
-                let failure = named.iter().find_map(|it| outcomes[it].as_ref().err());
+                let failure = named.iter().find_map(|it| outcomes[&it.id].as_ref().err());
                 reply_to.send(failure.map_or(Answer::SlaPart(None), Answer::refused), &to_nodes);
             }
         }

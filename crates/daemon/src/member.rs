@@ -7,8 +7,8 @@ use std::{env, fs};
 
 use anyhow::{Context, ensure};
 use neap_api::text::Plain;
-use neap_config::{Config, Settings};
-use neap_core::Span;
+use neap_config::{Config, Settings, history_dir};
+use neap_core::{NodeId, Span};
 use neap_node::{Joining, SeatEnd};
 use neap_pool::{Applicant, Seat};
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,15 @@ pub fn check(config: &Config) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The member's records of the time before it got its id, which may well be of an outage, stay its own.
+fn move_history(config: &Config, last_id: NodeId) {
+    let Some(dir) = &config.state_dir else { return };
+    let [from, to] = [last_id, config.id].map(|id| dir.join(history_dir(id)));
+    if let Err(error) = neap_history::move_archive(&from, &to) {
+        tracing::warn!("cannot rename {} to {}: {error}", from.display(), to.display());
+    }
+}
+
 fn tell_manager(message: &str) {
     env::var("NOTIFY_SOCKET").iter().for_each(|socket| _ = manager::notify(socket, message));
 }
@@ -84,6 +93,7 @@ pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
         return Ok(None);
     }
     let (pool, last_text) = (Plain(&last.pass.invitation.pool).to_string(), last.text());
+    let last_id = last.id;
     let applicant = Applicant::with_seat(last.into(), end.is_some());
     let mut joining = Joining::new(policy_file::settings(file), key, applicant, true);
     let (mut socket, mut told, mut tell_at) =
@@ -93,6 +103,7 @@ pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
         socket.advance(&mut joining);
         if let Some(settings) = joining.settings() {
             if settings.in_force.seat.as_ref() != Some(&last_text) {
+                move_history(&settings.in_force, last_id);
                 note(&settings.in_force, None);
             }
             return Ok(Some(settings));

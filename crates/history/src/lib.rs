@@ -14,11 +14,11 @@ mod servers;
 pub mod sla;
 pub mod steps;
 
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::Duration;
+use std::{fs, io};
 
 use jiff::Timestamp;
 use neap_api::control::Answer;
@@ -98,6 +98,18 @@ impl Kept {
 pub struct Writer {
     batches: Option<SyncSender<Vec<Draft>>>,
     ended: Receiver<()>,
+}
+
+/// Takes a node's history and figures along to the directory of its new id. Whatever lies there is of another holder of that
+/// id, as on a cloned disk, and is set aside.
+pub fn move_archive(from: &Path, to: &Path) -> io::Result<()> {
+    if from == to || !from.try_exists()? {
+        return Ok(());
+    }
+    if to.try_exists()? {
+        fs::rename(to, to.with_added_extension(format!("before-{}", Timestamp::now().as_microsecond())))?;
+    }
+    fs::rename(from, to)
 }
 
 impl Archive {

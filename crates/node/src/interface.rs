@@ -146,7 +146,7 @@ pub enum HistoryQuestion {
     /// For [`neap_history::sla::Shares::part`].
     Sla(neap_history::sla::Wanted),
     /// The copies of these members' records are to be brought up to date. If there is an asker, it is leaving.
-    Copy(Vec<neap_core::NodeId>),
+    Copy(Vec<neap_history::sla::Neighbour>),
 }
 
 /// Who gets an errand's answer.

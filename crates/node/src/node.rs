@@ -620,14 +620,7 @@ impl Node {
                 self.announce_roles(now);
             }
             let troubles = self.records.take_host_troubles();
-            self.sla.update(&mut self.cx, now, &self.prefixes, &self.host.guards, troubles);
-            let ports = |cx: &Context| {
-                self.peers
-                    .iter()
-                    .filter_map(|(link, _)| Some(cx.router.table().port(link)?.neighbour))
-                    .collect()
-            };
-            self.sla.fleet.tend(&mut self.cx, now, ports);
+            self.sla.update(&mut self.cx, now, (&self.peers, &self.prefixes), &self.host.guards, troubles);
         }
         for (client, request) in std::mem::take(&mut self.requests) {
             self.take_request(now, client, request);
@@ -650,7 +643,7 @@ impl Node {
         self.prefixes.remember_connections(&mut self.cx, true);
         self.records.stop(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
         let troubles = self.records.take_host_troubles();
-        self.sla.update(&mut self.cx, now, &self.prefixes, &self.host.guards, troubles);
+        self.sla.update(&mut self.cx, now, (&self.peers, &self.prefixes), &self.host.guards, troubles);
         self.cx.out.save();
         let (device_drops, open_gap_us) = (self.records.device_drops(), self.sla.open_gap.0);
         let sealing = self.sealing.hand_over();
@@ -769,7 +762,9 @@ impl Node {
                 answer
             }
             Errand::KeepRecords => {
-                let Some(refusal) = FleetRecords::keep(&mut self.cx, asker) else { return };
+                let Some(refusal) = self.sla.fleet.keep(&mut self.cx, now, &self.sla.far_ends, asker) else {
+                    return;
+                };
                 refusal
             }
             Errand::Measure { link, up_to_mbit: mbit } | Errand::Rehearse { link, mbit } => {

@@ -94,7 +94,12 @@ impl PrefixTable {
 
     /// Whether the prefix of this length leads to another node's exit, which has no business with the address.
     fn is_kept_from_exit(&self, address: IpAddr, (length, slot): (u8, &Slot)) -> bool {
-        is_default(address, length) && !self.is_ours(slot) && self.own_networks.longest(address).is_some()
+        !self.is_ours(slot) && self.is_no_exits(address, length)
+    }
+
+    /// Whether the prefix of this length is a default route, and the address is one of the overlay's own.
+    pub(crate) fn is_no_exits(&self, address: IpAddr, length: u8) -> bool {
+        is_default(address, length) && self.own_networks.longest(address).is_some()
     }
 
     /// The node that packets for the address go to.

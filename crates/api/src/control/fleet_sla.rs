@@ -16,13 +16,13 @@ pub struct FleetSla {
     /// Some packets since this time still await their reports, and are in no row.
     pub awaited_since: Option<Timestamp>,
     pub rows: Vec<FleetRow>,
-    /// The nodes whose records are missing.
+    /// The nodes whose records are missing, for all or part of the span.
     pub unheard: Vec<String>,
     /// For each of those, the reason.
     pub why_unheard: BTreeMap<String, String>,
     /// The nodes whose records lack minutes of the span, each with the reasons and their numbers of minutes.
     pub lacking: BTreeMap<String, BTreeMap<super::sla::Reason, u64>>,
-    /// The nodes whose records begin within the span, and when. Such a node is new, or has lost its state.
+    /// The nodes whose records begin after the span does, and when. One that was in the fleet before is also unheard.
     pub first_records: BTreeMap<String, Timestamp>,
 }
 

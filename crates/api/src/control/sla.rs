@@ -1,6 +1,6 @@
 //! What this node's own traffic has met on its way to each far site.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,9 @@ pub struct Sla {
     /// By site, the packets that this node's own tenants forbade, and that are in no row.
     #[serde(default)]
     pub forbidden_packets: BTreeMap<String, u64>,
+    /// If the question is about part of one minute, the sites that lost no packet in that part, whatever their rows say.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_at_other_times: BTreeSet<String>,
     /// The minutes that are in any of the `lacking`.
     pub lacking_minutes: u64,
     /// The earliest first. Only the latest thousand are listed.
@@ -140,6 +143,8 @@ pub enum Reason {
     Undelivered,
     DuplicateId,
     TenantsMixed,
+    /// It is never stored, as it shows only beside other nodes' records.
+    WrongClock,
 }
 
 /// What may be missing from the figures of a minute that is lacking.
@@ -169,7 +174,8 @@ impl Reason {
             | Self::TooMany
             | Self::Undelivered
             | Self::DuplicateId
-            | Self::TenantsMixed => Missing::Anything,
+            | Self::TenantsMixed
+            | Self::WrongClock => Missing::Anything,
         }
     }
 
@@ -189,6 +195,9 @@ impl Reason {
             Self::OldVersion => "the far end or a relay runs the old version 0.3.0",
             Self::ClocksUnsteady => "some delays are unknown, as the two ends' clocks were not in step",
             Self::ClockStep => "this host's clock was set",
+            Self::WrongClock => {
+                "its clock disagreed with other nodes', so its figures are partly of another time"
+            }
             Self::HostDrops => "this host dropped packets before the daemon could read them",
             Self::HostLate => "this host ran late, so some delays are estimates",
             Self::TooLarge => "over 1% of a class's packets had no room for a stamp",

@@ -81,10 +81,12 @@ pub fn history(args: Args) -> anyhow::Result<()> {
     let sla = query.tunnel.is_none().then(|| super::sla::for_history(&socket, &query)).flatten();
     let mut journey = journey.transpose()?;
     if let Some(journey) = journey.as_mut().filter(|it| it.along.iter().all(|it| !it.trouble)) {
-        let inside = figures::whole_minutes(&query).and_then(|it| super::sla::for_history(&socket, &it));
-        journey
-            .gaps
-            .extend(inside.iter().flat_map(figures::losses).chain(sla.iter().flat_map(figures::refusals)));
+        for part in figures::parts(&query) {
+            journey.gaps.extend(
+                super::sla::for_history(&socket, &part).iter().flat_map(|it| figures::losses(&part, it)),
+            );
+        }
+        journey.gaps.extend(sla.iter().flat_map(figures::refusals));
         journey.gaps.dedup();
     }
     let told = Told { sla, own, journey };

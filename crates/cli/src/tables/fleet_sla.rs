@@ -69,7 +69,7 @@ pub fn fleet_sla(sla: &FleetSla, zone: &TimeZone) -> String {
     if let Some(&latest) = sla.first_records.values().max() {
         let names = Vec::from_iter(sla.first_records.keys().map(|it| Plain(it).to_string()));
         lines.push(format!(
-            "These nodes are new or have lost their state, and their records begin as late as {}: {}.",
+            "These nodes' records begin as late as {}: {}.",
             time(latest, "%F %R"),
             list(&names)
         ));

@@ -133,6 +133,11 @@ impl Router {
         self.clock.shift()
     }
 
+    /// The virtual clock, once it has been set by a neighbour's. All nodes that reach each other then show the same time.
+    pub fn shared_time(&self, now: Time) -> Option<u32> {
+        self.clock.steadiness(now).map(|_| (now.0 as u32).wrapping_add(self.clock.shift()))
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.vector.counters
     }

@@ -12,16 +12,17 @@ use neap_api::control::sla::{Query, Reason};
 use serde::{Deserialize, Serialize};
 
 use super::Store;
+use super::clocks::Edges;
 use super::files::{self, Files};
+use super::ledger::{Neighbour, UNCOPIED_S};
 use super::minutes::{hour_of, start_of};
-use super::recent::Update;
 use super::record::records;
 use super::share::Share;
 
 /// What a member sends for a copy of its records.
 #[derive(Serialize, Deserialize)]
 enum Addition {
-    /// It has never had traffic, or has no disk.
+    /// It has never had traffic.
     Nothing,
     /// The copy was not named, or is of other records.
     Mark(u64),
@@ -61,16 +62,6 @@ impl Files {
         self.0.join("left")
     }
 
-    /// It is drawn when records that have any figures are first asked for.
-    pub(super) fn mark(&self, has_figures: bool) -> Option<u64> {
-        let file = self.0.join("mark");
-        let read = || Some(u64::from_le_bytes(fs::read(&file).ok()?.try_into().ok()?));
-        if has_figures && read().is_none() {
-            self.replace(&file, &getrandom::u64().ok()?.to_le_bytes()).ok()?;
-        }
-        read()
-    }
-
     fn last_minute(&self) -> Option<i64> {
         let closed = self.hours().ok()?.last().map(|&hour| self.minutes(hour));
         let last = |file| records(&files::read(file).ok()?).map(|it| it.minute).max();
@@ -99,21 +90,34 @@ impl Files {
 
 /// The member's part.
 impl Store {
+    /// It is drawn once the records have any figures, and stored as soon as the disk allows.
+    pub(super) fn mark(&self, has_figures: bool) -> Option<u64> {
+        let file = self.files.as_ref().map(|files| (files, files.0.join("mark")));
+        let read = |file| Some(u64::from_le_bytes(fs::read(file).ok()?.try_into().ok()?));
+        let stored = file.as_ref().and_then(|it| read(&it.1));
+        let is_needed = has_figures || self.recent.lock().has_had_figures;
+        let mark =
+            self.mark.get().copied().or(stored).or_else(|| getrandom::u64().ok().filter(|_| is_needed))?;
+        let mark = *self.mark.get_or_init(|| mark);
+        if let Some((files, file)) = file.filter(|_| stored != Some(mark)) {
+            _ = files.replace(&file, &mark.to_le_bytes());
+        }
+        Some(mark)
+    }
+
     pub(super) fn addition(&self, copied: Option<&Copied>) -> io::Result<Vec<u8>> {
-        let has_figures = self.recent.lock().has_had_figures;
-        let addition = match (self.files.as_ref().and_then(|it| Some((it, it.mark(has_figures)?))), copied) {
+        let addition = match (self.mark(false), copied) {
             (None, _) => Addition::Nothing,
-            (Some((files, mark)), Some(copied)) if copied.mark == mark => {
-                self.beyond(files, &copied.hours)?
-            }
-            (Some((_, mark)), _) => Addition::Mark(mark),
+            (Some(mark), Some(copied)) if copied.mark == mark => self.beyond(&copied.hours)?,
+            (Some(mark), _) => Addition::Mark(mark),
         };
         Ok(postcard::to_stdvec(&addition).expect("these are plain fields"))
     }
 
-    fn beyond(&self, files: &Files, copied: &[(i64, u64)]) -> io::Result<Addition> {
+    fn beyond(&self, copied: &[(i64, u64)]) -> io::Result<Addition> {
         // Memory is read first, since a record leaves it only once it is in a file.
         let recent = self.recent.lock().clone();
+        let Some(files) = &self.files else { return Ok(Addition::Open(recent.unfiled_frames())) };
         for &hour in files.hours()?.range(copied.first().map_or(i64::MIN, |it| it.0)..) {
             let had = copied.iter().find(|it| it.0 == hour).map_or(0, |it| it.1);
             if files::length(&files.minutes(hour))? > had {
@@ -127,16 +131,38 @@ impl Store {
 
 /// The gateway's part.
 impl Store {
-    /// Brings the copy of one member's records up to date. `ask` gets the member's answer to
-    /// [`About::Files`](neap_api::control::fleet_sla::About::Files).
+    /// Brings the copy of one member's records up to date, and notes in the ledger how that went. `ask` gets the member's
+    /// answer to [`About::Files`](neap_api::control::fleet_sla::About::Files).
     pub fn copy_from(
         &self,
+        member: &Neighbour,
         is_leaving: bool,
         mut ask: impl FnMut(Option<Copied>) -> Result<Vec<u8>, String>,
     ) -> Result<(), String> {
-        let files = self.files.as_ref().ok_or("the gateway has no state_dir")?;
+        let began = self.recent.lock().time.as_second();
         let mut ask = |copied| postcard::from_bytes(&ask(copied)?).map_err(|it| it.to_string());
-        let Addition::Mark(mark) = ask(None)? else { return Ok(()) };
+        let outcome = match ask(None) {
+            Ok(Addition::Mark(mark)) => self.copy_files(mark, is_leaving, ask),
+            // The member may have died, and that excuses its last seconds.
+            Err(why) if !is_leaving => return Err(why),
+            other => other.map(drop),
+        };
+        let mut recent = self.recent.lock();
+        match outcome {
+            // Another gateway may have had the member for a neighbour a little sooner.
+            Ok(()) => recent.ledger().keep(member.id, member.since.as_second() - UNCOPIED_S..began),
+            Err(_) => recent.ledger().owe(member, began),
+        }
+        outcome
+    }
+
+    fn copy_files(
+        &self,
+        mark: u64,
+        is_leaving: bool,
+        mut ask: impl FnMut(Option<Copied>) -> Result<Addition, String>,
+    ) -> Result<(), String> {
+        let files = self.files.as_ref().ok_or("the gateway has no state_dir")?;
         let (copy, words) = (files.copy(mark), |error: io::Error| error.to_string());
         // A sound member has no more hours, and any other is not asked for ever.
         for _ in 0..=files::KEPT_HOURS {
@@ -152,7 +178,10 @@ impl Store {
                         hours.last().map(|&last| last.min(hour)).filter(|_| hours.last() != Some(&hour));
                     over.into_iter().try_for_each(|it| copy.summarise(it)).map_err(words)?;
                 }
-                Addition::Open(frames) => return copy.finish_copy(&frames, is_leaving).map_err(words),
+                Addition::Open(frames) => {
+                    copy.finish_copy(&frames, is_leaving).map_err(words)?;
+                    return if is_leaving { copy.sync().map_err(words) } else { Ok(()) };
+                }
                 Addition::Nothing | Addition::Mark(_) => break,
             }
         }
@@ -182,25 +211,25 @@ impl Store {
     /// Adds up what the copies with these marks have of the query's span.
     pub(super) fn share_of_copies(&self, site: &str, query: &Query, marks: &[u64]) -> Result<Share, String> {
         let (minutes, time) = (self.span(query)?, self.recent.lock().time);
-        let mut sum = Share {
-            site: site.into(),
-            minutes: minutes.clone(),
-            first_recorded: i64::MIN,
-            ..Share::default()
-        };
+        let mut sum = Share { minutes: minutes.clone(), began: i64::MIN, ..Share::default() };
         for copy in self.files.iter().flat_map(|files| marks.iter().map(|&mark| files.copy(mark))) {
             let Some(last) = copy.last_minute().filter(|&it| it >= minutes.start) else { continue };
             let has_left = fs::read(copy.left()).is_ok_and(|it| it == last.to_le_bytes());
             let first = copy.first_unfiled_minute().unwrap_or(i64::MIN);
             let store = Self::new(Some(copy.0));
-            store.note(Update { time: time.max(start_of(last + 1)), ..Update::default() });
+            store.recent.lock().time = time.max(start_of(last + 1));
             let [since, until] = [minutes.start, minutes.end.min(last + 1)].map(start_of).map(Some);
-            let mut totals = store.share(site, &Query { since, until, ..query.clone() })?.totals;
-            // A member that fell silent while it was sending may have sent more than its last record has.
-            let lacking = totals.sites.values().filter_map(|it| it.lacking.get(&Reason::Restart));
-            let was_cut_short = !has_left && lacking.flat_map(|it| it.iter()).any(|it| it == last);
-            totals.excuse(Reason::Down, |minute| minute <= first || minute == last && !was_cut_short);
-            sum.totals.add_beside(totals);
+            let share = store.share(site, &Query { since, until, ..query.clone() })?;
+            // The reading of a member that ended within the span is of another time than the span's end.
+            let at_edges = |[start, end]: Edges| [start, end.filter(|_| share.minutes.end == minutes.end)];
+            sum.clocks.extend(share.clocks.into_iter().map(at_edges));
+            for (site, mut totals) in share.by_site {
+                // A member that fell silent while it was sending may have sent more than its last record has.
+                let lacking = totals.sites.values().filter_map(|it| it.lacking.get(&Reason::Restart));
+                let was_cut_short = !has_left && lacking.flat_map(|it| it.iter()).any(|it| it == last);
+                totals.excuse(Reason::Down, |minute| minute <= first || minute == last && !was_cut_short);
+                sum.by_site.entry(site).or_default().add_beside(totals);
+            }
         }
         Ok(sum)
     }

@@ -7,7 +7,8 @@
 //! | `open` | the minutes that are still under way, in case of a crash |
 //! | `mark`, `members/` | the number that these records are known by, and [copies](super::copies) of others' |
 //!
-//! Nothing is synced, since a stopping daemon would wait for that. What a power cut takes shows as lacking.
+//! The node's own files are not synced, since a stopping daemon would wait for that. What a power cut takes shows as
+//! lacking. The copy of a member that leaves is synced, since nobody else has it afterwards.
 
 use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
@@ -15,6 +16,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use jiff::Timestamp;
+use neap_sys::disk;
 use nix::sys::statvfs::statvfs;
 
 use super::record::{self, Record, records, sum_minutes};
@@ -110,13 +112,19 @@ impl Files {
         if contents.is_empty() {
             return or_empty(fs::remove_file(file));
         }
-        // The mark is written by another thread than the rest.
+        // The mark is written by other threads than the rest.
         let draft = self.0.join(if file.ends_with("mark") { "mark.draft" } else { "draft" });
         self.prepare()?;
         // Another user's draft could not be written to.
         or_empty(fs::remove_file(&draft))?;
         fs::write(&draft, contents)?;
         fs::rename(draft, file)
+    }
+
+    /// Returns once the directory and its files are on the disk.
+    pub fn sync(&self) -> io::Result<()> {
+        fs::read_dir(&self.0)?.try_for_each(|file| disk::settle(&file?.path()))?;
+        disk::make_directory(&self.0)
     }
 
     /// Deletes the oldest hours. Those after the `present` one are counted apart, as the clock may be wrong now.
@@ -143,7 +151,7 @@ impl Files {
             &Only::default(),
             Timestamp::MAX,
         );
-        let summary = Record { minute: hour * 60, id: bytes.len() as u64, watched_us: 0, totals };
+        let summary = Record { minute: hour * 60, id: bytes.len() as u64, totals, ..Record::default() };
         let frame = summary.frame();
         if summary.totals.rows < MOST_ROWS && frame.len() <= MOST_SUMMARY_BYTES {
             self.replace(&self.summary(hour), &frame)?;

@@ -4,9 +4,11 @@
 //! A minute is complete only if its records say that the daemon watched all of it. So whatever is lost on the way to
 //! the disk, or on it, shows as lacking.
 
+mod clocks;
 mod copies;
 mod files;
 mod fleet;
+mod ledger;
 mod minutes;
 mod query;
 mod recent;
@@ -21,7 +23,7 @@ mod totals;
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, OnceLock};
 
 use jiff::Timestamp;
 use neap_api::control::sla::{Series, split_row_name};
@@ -30,6 +32,7 @@ use parking_lot::Mutex;
 pub use self::copies::Holding;
 use self::files::Files;
 pub use self::fleet::FleetSum;
+pub use self::ledger::Neighbour;
 use self::minutes::{hour_of, minute_of};
 use self::recent::Recent;
 pub use self::recent::Update;
@@ -57,14 +60,15 @@ pub struct Store {
     series: Mutex<AllSeries>,
     files: Option<Files>,
     recovered: Once,
+    mark: OnceLock<u64>,
     written: Mutex<Written>,
 }
 
 impl Store {
     /// Without a directory, the latest figures stay in memory.
     pub fn new(dir: Option<PathBuf>) -> Self {
-        let (recent, series, written) = Default::default();
-        Self { recent, series, files: dir.map(Files), recovered: Once::new(), written }
+        let (recent, series, mark, written) = Default::default();
+        Self { recent, series, files: dir.map(Files), recovered: Once::new(), mark, written }
     }
 
     /// It never waits for the disk.
@@ -105,6 +109,8 @@ impl Store {
             .collect();
         self.recent.lock().closed(frames);
         let Some(files) = &self.files else { return };
+        // The next run must know these records by the same mark, even if it has no traffic itself.
+        self.mark(false);
         // Old files go first, since that may be what a full disk needs.
         let tidied = if ends { Ok(()) } else { written.tidy(files) };
         let failure = self

@@ -78,30 +78,35 @@ impl Store {
         span(query, self.recent.lock().time, i64::MIN)
     }
 
+    /// What is in memory. Take it before reading any file, since a record leaves memory only once it is in a file.
+    pub(super) fn in_memory(&self) -> Recent {
+        self.recover();
+        let mut recent = self.recent.lock().clone();
+        recent.give_up(false);
+        recent
+    }
+
     /// Sums up the span of the query. Each of the `sites` has the time from which it no longer counts, if there is one.
     pub(super) fn gather(
         &self,
         query: &Query,
         sites: Option<&[(String, Option<Timestamp>)]>,
+        (recent, from_site): (&Recent, Option<&str>),
     ) -> Result<Gathered, String> {
-        self.recover();
-        // Memory is read first, since a record leaves it only once it is in a file.
-        let mut recent = self.recent.lock().clone();
-        recent.give_up(false);
-        let (mut reader, first_recorded) = (Reader::default(), self.first_minute(&recent));
+        let (mut reader, first_recorded) = (Reader::default(), self.first_second(recent).div_euclid(60));
         let minutes = span(query, recent.time, first_recorded)?;
         let first = minutes.start;
         let sites = sites.map(|all| {
             let in_span = all.iter().filter(|(_, until)| until.is_none_or(|it| minute_of(it) >= first));
             BTreeSet::from_iter(in_span.map(|(site, _)| site.as_str()))
         });
-        let only = Only { sites, tenant: query.tenant.as_deref() };
-        let mut totals = self.sum(&mut reader, &recent, minutes.clone(), &only);
+        let only = Only { sites, tenant: query.tenant.as_deref(), from_site };
+        let (mut totals, _) = self.sum(&mut reader, recent, minutes.clone(), &only);
         // A summary by version 0.4.1 does not say which of its hour's minutes had traffic.
         totals.excuse(Reason::TenantsMixed, |minute| minute < first_recorded);
         let last = minutes.end - 1;
         let ends_on_a_record =
-            self.sum(&mut Reader::default(), &recent, last..last + 1, &Only::default()).rows > 0;
+            self.sum(&mut Reader::default(), recent, last..last + 1, &Only::default()).0.rows > 0;
         let awaited = recent.awaited.iter().filter(|(site, _)| only.has_site(site));
         Ok(Gathered {
             totals,
@@ -109,7 +114,11 @@ impl Store {
             last_recorded: ends_on_a_record.then_some(last),
             awaited_since: awaited.map(|it| *it.1).min().filter(|&it| it < start_of(minutes.end)),
             minutes,
-            unsaved: if self.files.is_some() { recent.failure } else { Some("there is no state_dir".into()) },
+            unsaved: if self.files.is_some() {
+                recent.failure.clone()
+            } else {
+                Some("there is no state_dir".into())
+            },
             unreadable: reader.failures,
         })
     }
@@ -127,7 +136,7 @@ impl Store {
             awaited_since,
             unsaved,
             unreadable,
-        } = self.gather(query, sites)?;
+        } = self.gather(query, sites, (&self.in_memory(), None))?;
         if query.tenant.is_none() && !totals.has_tenants() {
             totals.disregard_tenants();
         }
@@ -148,7 +157,16 @@ impl Store {
         }
         let (since, until) = (start_of(minutes.start), start_of(minutes.end));
         let forbidden = totals.sites.iter().filter(|(_, site)| site.forbidden > 0);
+        // A block's packets are all dated by its middle.
+        let asked = query.since.map_or(i64::MIN, |it| it.as_second() - 1)
+            ..=query.until.map_or(i64::MAX, |it| it.as_second() + 1);
+        let is_asked =
+            |bit: i64| minutes.end - minutes.start > 1 || asked.contains(&(minutes.start * 60 + bit));
+        let lost_at_other_times = totals.sites.iter().filter(|(_, site)| {
+            site.lossy_seconds != 0 && !(0..60).any(|bit| site.lossy_seconds >> bit & 1 == 1 && is_asked(bit))
+        });
         Ok(Sla {
+            lost_at_other_times: lost_at_other_times.map(|it| it.0.clone()).collect(),
             since,
             until,
             awaited_since,
@@ -162,19 +180,31 @@ impl Store {
         })
     }
 
-    /// The first minute that has a record, or may have had one.
-    fn first_minute(&self, recent: &Recent) -> i64 {
+    /// The second in which the records begin, or may have begun.
+    pub(super) fn first_second(&self, recent: &Recent) -> i64 {
+        // A run's first record has the time of the start for its id. In a later one that lies before its minute.
+        let start =
+            |it: &Record| (it.id.cast_signed() / 1_000_000).clamp(it.minute * 60, it.minute * 60 + 59);
+        let first_in = |bytes: &[u8]| records(bytes).map(|it| start(&it)).min();
         let stored = self.files.as_ref().and_then(|files| {
             let Ok(hours) = files.hours() else { return Some(i64::MIN) };
             let &hour = hours.first()?;
-            let bytes = files::read(&files.minutes(hour)).unwrap_or_default();
-            Some(records(&bytes).map(|it| it.minute).min().unwrap_or(hour * 60))
+            Some(first_in(&files::read(&files.minutes(hour)).unwrap_or_default()).unwrap_or(hour * 3600))
         });
-        let in_memory = recent.open.keys().copied().chain(recent.closing.iter().map(|it| it.minute));
-        in_memory.chain(recent.unsaved.iter().map(|it| it.0)).chain(stored).min().unwrap_or(i64::MAX)
+        let unsaved = recent.unsaved.iter().min_by_key(|it| it.0).and_then(|it| first_in(&it.1));
+        let open = recent.open.values().chain(&recent.closing).map(|it| start(it));
+        open.chain(unsaved).chain(stored).min().unwrap_or(i64::MAX)
     }
 
-    fn sum(&self, reader: &mut Reader, recent: &Recent, minutes: Range<i64>, only: &Only<'_>) -> Totals {
+    /// Also gives the last reading of the clock, if the minutes are no whole hour.
+    pub(super) fn sum(
+        &self,
+        reader: &mut Reader,
+        recent: &Recent,
+        minutes: Range<i64>,
+        only: &Only<'_>,
+    ) -> (Totals, Option<u32>) {
+        let mut clock = None;
         let (mut totals, mut unsaved) = (Totals::default(), BTreeMap::<_, Vec<u8>>::new());
         recent
             .unsaved
@@ -193,6 +223,7 @@ impl Store {
                     && let Some(summary) =
                         records(&files::read(&files.summary(hour)).unwrap_or_default()).next()
                     && files::length(&files.minutes(hour)).is_ok_and(|it| it == summary.id)
+                    && (only.from_site.is_none() || summary.totals.from_sites.len() == 1)
                 {
                     totals.merge(summary.totals, only);
                     continue;
@@ -200,8 +231,8 @@ impl Store {
                 stored = reader.read(&files.minutes(hour));
             }
             let all = records(&stored).chain(records(&unsaved)).chain(open);
-            sum_minutes(&mut totals, all, part, only, recent.time);
+            clock = sum_minutes(&mut totals, all, part, only, recent.time);
         }
-        totals
+        (totals, clock)
     }
 }

@@ -7,9 +7,10 @@ use jiff::Timestamp;
 use neap_api::control::sla::Reason;
 use neap_core::Span;
 
+use super::ledger::{Ledger, Neighbour, UNCOPIED_S};
 use super::minutes::{MINUTE_US, minute_of};
 use super::record::Record;
-use super::totals::{Figures, MOST_ROWS};
+use super::totals::{Figures, MOST_ROWS, Totals};
 
 /// Bounds the memory that waits for a stuck disk.
 const MOST_OPEN: usize = 10;
@@ -31,6 +32,12 @@ pub struct Update {
     pub time: Timestamp,
     /// For how long before that the daemon has been running.
     pub watched: Span,
+    /// The node's own site. A minute belongs to the one in which it began.
+    pub site: String,
+    /// The [reading](super::clocks) of the wall clock, if the node's virtual clock has been set.
+    pub clock: Option<u32>,
+    /// Each says since when it has been one, so they need only be listed every few seconds.
+    pub neighbours: Vec<Neighbour>,
     pub figures: Vec<Dated>,
     /// Sites, each with the packets for it that the node's tenants have forbidden.
     pub forbidden: Vec<(String, u64)>,
@@ -46,6 +53,7 @@ pub struct Update {
 pub(super) struct Recent {
     /// The time of the last update.
     pub time: Timestamp,
+    site: String,
     pub awaited: BTreeMap<String, Timestamp>,
     unreported: Arc<[Dated]>,
     /// By minute. They are shared, so that a copy of them all is quick.
@@ -66,12 +74,19 @@ impl Recent {
             // The first id is the time, so that no other run has it, and the later ones count up whatever the clock does.
             let id = self.last_id.map_or(self.time.as_microsecond().cast_unsigned(), |id| id.wrapping_add(1));
             self.last_id = Some(id);
-            Record { minute, id, ..Record::default() }.into()
+            let totals = Totals { from_sites: [self.site.clone()].into(), ..Totals::default() };
+            Record { minute, id, totals, ..Record::default() }.into()
         };
         Arc::make_mut(self.open.entry(minute).or_insert_with(new))
     }
 
+    /// That of the present minute.
+    pub fn ledger(&mut self) -> &mut Ledger {
+        &mut self.record(minute_of(self.time)).totals.ledger
+    }
+
     pub fn note(&mut self, update: Update) {
+        self.site = update.site;
         (self.time, self.awaited, self.unreported) = (update.time, update.awaited, update.unreported);
         self.has_had_figures |= !update.figures.is_empty() || !self.unreported.is_empty();
         let until = update.time.as_microsecond();
@@ -80,12 +95,21 @@ impl Recent {
             self.record(minute).watched_us +=
                 until.min((minute + 1) * MINUTE_US).abs_diff(since.max(minute * MINUTE_US));
         }
+        let present = self.record(minute_of(update.time));
+        present.clock = update.clock.or(present.clock);
+        for neighbour in &update.neighbours {
+            let excused = if neighbour.is_member { UNCOPIED_S } else { 0 };
+            present.totals.ledger.owe(neighbour, update.time.as_second() - excused);
+        }
         for (time, site, class, figures) in &update.figures {
             let Record { minute, totals, .. } = self.record(minute_of(*time));
             if totals.rows >= MOST_ROWS {
                 totals.shrink(MOST_ROWS / 2, *minute);
             }
             totals.add(site, class, figures);
+            if let Some(site) = totals.sites.get_mut(site).filter(|_| figures.lost > 0) {
+                site.lossy_seconds |= 1 << time.as_second().rem_euclid(60);
+            }
         }
         for (site, packets) in &update.forbidden {
             self.record(minute_of(update.time)).totals.forbid(site, *packets);

@@ -2,7 +2,8 @@
 //!
 //! A file is a row of frames. Each has [`MAGIC`], the length and the CRC-32 of its body, and the body, which is a
 //! [`Record`] in postcard's encoding, deflated. Lists of its rows' possible gaps and busiest minutes, and of its
-//! sites' forbidden packets, may follow it, and then a byte which says that the rows are by tenant.
+//! sites' forbidden packets, may follow it, and then a byte which says that the rows are by tenant. After that come
+//! the node's sites, its clock's reading, its ledger, and the seconds in which packets for each site were lost.
 //! A reader skips whatever is no sound frame, so a torn write or a later version's frame costs only its own minute.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use neap_api::control::sla::Reason;
 use serde::{Deserialize, Serialize};
 
+use super::ledger::Ledger;
 use super::minutes::MINUTE_US;
 use super::totals::{Figures, Only, Totals};
 
@@ -37,14 +39,19 @@ pub(super) struct Record {
     /// For how much of the minute the daemon ran.
     pub watched_us: u64,
     pub totals: Totals,
+    /// The last [reading](super::clocks) in the minute.
+    #[serde(skip)]
+    pub clock: Option<u32>,
 }
 
 impl Record {
     pub fn frame(&self) -> Vec<u8> {
         let rows = self.totals.sites.values().flat_map(|site| site.classes.values());
         let lists: (Vec<_>, Vec<_>) = rows.map(|it| (it.possible_gap_ms, it.busiest_minute)).unzip();
-        let whole = (self, lists, Vec::from_iter(self.totals.sites.values().map(|it| it.forbidden)), true);
-        let body = compress_to_vec(&postcard::to_stdvec(&whole).expect("a record has only plain fields"), 3);
+        let forbidden = Vec::from_iter(self.totals.sites.values().map(|it| it.forbidden));
+        let lossy = Vec::from_iter(self.totals.sites.values().map(|it| it.lossy_seconds));
+        let origin = (&self.totals.from_sites, self.clock, &self.totals.ledger, lossy);
+        let body = deflated(&(self, lists, forbidden, true, origin));
         [&MAGIC[..], &(body.len() as u32).to_le_bytes(), &crc32fast::hash(&body).to_le_bytes(), &body]
             .concat()
     }
@@ -54,10 +61,13 @@ impl Record {
         if self.totals.rows > MOST_ROWS {
             self.totals.shrink(MOST_ROWS, self.minute);
         }
+        if deflated(&self.totals.ledger).len() > MOST_BYTES / 4 {
+            self.totals.ledger.forget_sites();
+        }
         let mut most = self.totals.rows.max(self.totals.sites.len());
         loop {
             let frame = self.frame();
-            if frame.len() <= MOST_BYTES {
+            if frame.len() <= MOST_BYTES || most == 0 {
                 return frame;
             }
             most = most * MOST_BYTES / frame.len() * 15 / 16;
@@ -66,8 +76,12 @@ impl Record {
     }
 }
 
+fn deflated(value: &impl Serialize) -> Vec<u8> {
+    compress_to_vec(&postcard::to_stdvec(value).expect("a record has only plain fields"), 3)
+}
+
 /// The record at the start of `bytes`, and what follows it.
-fn parse(bytes: &[u8]) -> Option<(Record, &[u8])> {
+pub(super) fn parse(bytes: &[u8]) -> Option<(Record, &[u8])> {
     let (&length, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
     let (&checksum, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(length) as usize)?;
@@ -90,6 +104,12 @@ fn parse(bytes: &[u8]) -> Option<(Record, &[u8])> {
     }
     let (forbidden, by_tenant) = postcard::take_from_bytes::<Vec<u64>>(lists).unwrap_or_default();
     record.totals.sites.values_mut().zip(forbidden).for_each(|(site, packets)| site.forbidden = packets);
+    let origin = by_tenant.get(1..).and_then(|it| postcard::from_bytes(it).ok());
+    let lossy: Vec<u64>;
+    (record.totals.from_sites, record.clock, record.totals.ledger, lossy) =
+        origin.unwrap_or_else(|| ([String::new()].into(), None, Ledger::default(), Vec::new()));
+    let lossy = lossy.into_iter().chain(std::iter::repeat(u64::MAX));
+    record.totals.sites.values_mut().zip(lossy).for_each(|(site, seconds)| site.lossy_seconds = seconds);
     if by_tenant.is_empty() {
         // Only a summary has watched nothing.
         let minutes = record.minute..record.minute + if record.watched_us == 0 { 60 } else { 1 };
@@ -109,17 +129,18 @@ pub(super) fn records(mut bytes: &[u8]) -> impl Iterator<Item = Record> {
 }
 
 /// Adds the records of these minutes to `totals`, and marks the minutes that they do not cover up to `now`. Of a
-/// record's versions, the first counts.
+/// record's versions, the first counts. Gives the last reading of the clock that any of them has.
 pub(super) fn sum_minutes(
     totals: &mut Totals,
     records: impl Iterator<Item = Record>,
     minutes: Range<i64>,
     only: &Only<'_>,
     now: Timestamp,
-) {
-    let (mut seen, mut watched) = (BTreeSet::new(), BTreeMap::<_, i64>::new());
+) -> Option<u32> {
+    let (mut seen, mut watched, mut clock) = (BTreeSet::new(), BTreeMap::<_, i64>::new(), None);
     for record in records.filter(|it| minutes.contains(&it.minute) && seen.insert((it.minute, it.id))) {
         totals.merge(record.totals, only);
+        clock = record.clock.or(clock);
         *watched.entry(record.minute).or_default() += record.watched_us.cast_signed();
     }
     for minute in minutes {
@@ -128,4 +149,5 @@ pub(super) fn sum_minutes(
             totals.lack("", Reason::Down, minute);
         }
     }
+    clock
 }

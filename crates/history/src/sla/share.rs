@@ -1,6 +1,6 @@
 //! One node's share of the fleet's figures, as it travels to the node that asks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use jiff::Timestamp;
@@ -11,9 +11,13 @@ use neap_api::control::sla::{Query, Reason};
 use neap_core::MAX_REPLY;
 
 use super::Store;
+use super::clocks::Edges;
+use super::files::Reader;
+use super::ledger::Ledger;
+use super::minutes::minute_of;
 use super::query::Gathered;
-use super::record::{Record, records};
-use super::totals::{MOST_ROWS, Totals};
+use super::record::{self, Record};
+use super::totals::{MOST_ROWS, Only, Totals};
 
 /// The answers to so many questions are kept while they are being fetched.
 const MOST_KEPT: usize = 4;
@@ -26,46 +30,61 @@ pub struct Share {
     pub mark: Option<u64>,
     /// The node has [copies](super::copies) of members' records too.
     pub has_copies: bool,
-    /// Where the traffic entered.
-    pub(super) site: String,
-    pub(super) totals: Totals,
+    /// By the site where the traffic entered.
+    pub(super) by_site: BTreeMap<String, Totals>,
     pub(super) minutes: Range<i64>,
-    pub(super) first_recorded: i64,
+    /// The second in which the records begin.
+    pub(super) began: i64,
     pub(super) awaited_since: Option<Timestamp>,
+    pub(super) ledger: Ledger,
+    /// Those of each node whose figures are in the share.
+    pub(super) clocks: Vec<Edges>,
 }
 
+fn frame(totals: Totals) -> Vec<u8> {
+    Record { totals, ..Record::default() }.frame()
+}
+
+/// A packed share has a head and a frame with all its figures, which is as far as version 0.5.0 writes and reads. The
+/// rest follows. It has a frame for each site only if there are several.
 impl Share {
     pub fn unpack(bytes: &[u8]) -> Option<Self> {
-        let ((mark, has_copies, site, minutes, first_recorded, awaited_since), frame) =
-            postcard::take_from_bytes(bytes).ok()?;
-        Some(Self {
-            mark,
-            has_copies,
-            site,
-            totals: records(frame).next()?.totals,
-            minutes,
-            first_recorded,
-            awaited_since,
-        })
+        let ((mark, has_copies, site, minutes, first_recorded, awaited_since), rest) =
+            postcard::take_from_bytes::<(_, _, _, _, i64, _)>(bytes).ok()?;
+        let (Record { mut totals, .. }, rest) = record::parse(rest)?;
+        let (began, clocks, frames): (_, _, Vec<(String, Vec<u8>)>) = match rest {
+            [] => (first_recorded.saturating_mul(60), Vec::new(), Vec::new()),
+            _ => postcard::from_bytes(rest).ok()?,
+        };
+        let ledger = std::mem::take(&mut totals.ledger);
+        let of_site = |(site, frame): (_, Vec<u8>)| Some((site, record::parse(&frame)?.0.totals));
+        let by_site = match frames.is_empty() {
+            true => [(site, totals)].into(),
+            false => frames.into_iter().map(of_site).collect::<Option<_>>()?,
+        };
+        Some(Self { mark, has_copies, by_site, minutes, began, awaited_since, ledger, clocks })
     }
 
     pub(super) fn pack(self) -> Vec<u8> {
-        let head = postcard::to_stdvec(&(
-            self.mark,
-            self.has_copies,
-            self.site,
-            self.minutes,
-            self.first_recorded,
-            self.awaited_since,
-        ));
-        [head.expect("these are plain fields"), Record { totals: self.totals, ..Record::default() }.frame()]
-            .concat()
+        let Self { mark, has_copies, by_site, minutes, began, awaited_since, ledger, clocks } = self;
+        let site = by_site.keys().next().cloned().unwrap_or_default();
+        let several = by_site.iter().filter(|_| by_site.len() > 1);
+        let frames = Vec::from_iter(several.map(|(site, totals)| (site.clone(), frame(totals.clone()))));
+        let mut all = Totals { ledger, ..Totals::default() };
+        by_site.into_values().for_each(|it| all.add_beside(it));
+        let head =
+            postcard::to_stdvec(&(mark, has_copies, site, minutes, began.div_euclid(60), awaited_since));
+        let [head, rest] = [head, postcard::to_stdvec(&(began, clocks, frames))]
+            .map(|it| it.expect("these are plain fields"));
+        [head, frame(all), rest].concat()
     }
 
     /// The numbers of minutes that are lacking for each reason.
     pub(super) fn lacking(&self) -> BTreeMap<Reason, u64> {
         let mut all = BTreeMap::<_, super::totals::Minutes>::new();
-        for (&reason, minutes) in self.totals.sites.values().flat_map(|it| &it.lacking) {
+        for (&reason, minutes) in
+            self.by_site.values().flat_map(|it| it.sites.values()).flat_map(|it| &it.lacking)
+        {
             all.entry(reason).or_default().merge(minutes);
         }
         all.into_iter().map(|(reason, minutes)| (reason, minutes.count())).collect()
@@ -73,21 +92,51 @@ impl Share {
 }
 
 impl Store {
+    /// `site` is the node's present one. It stands in where the records name none.
     pub fn share(&self, site: &str, query: &Query) -> Result<Share, String> {
-        let Gathered { mut totals, minutes, first_recorded, awaited_since, .. } = self.gather(query, None)?;
-        // Another node's row would pass for whole, though this one's part of it is under `(other)`.
-        if totals.rows > MOST_ROWS {
-            totals.lack("", Reason::TooMany, minutes.start);
-        }
-        totals.excuse(Reason::Down, |minute| minute <= first_recorded);
-        let mark = self.files.as_ref().and_then(|it| it.mark(totals.rows > 0));
+        let recent = self.in_memory();
+        let Gathered { mut totals, minutes, first_recorded, awaited_since, .. } =
+            self.gather(query, None, (&recent, None))?;
         let has_copies = self.files.as_ref().is_some_and(|it| it.marks().next().is_some());
-        Ok(Share { mark, has_copies, site: site.into(), totals, minutes, first_recorded, awaited_since })
+
+        let no_rows = Only { sites: Some(BTreeSet::new()), ..Only::default() };
+        let look = |minutes| self.sum(&mut Reader::default(), &recent, minutes, &no_rows);
+        let clocks = vec![[minutes.start, minutes.end].map(|edge| look(edge - 1..edge).1)];
+        // A ledger's entries reach back. Most do so by seconds, but a copy may have been made up for at any later time.
+        let last = if has_copies { minute_of(recent.time).max(minutes.end) } else { minutes.end };
+        let mut ledger = std::mem::take(&mut totals.ledger);
+        ledger.merge(look(minutes.end..last + 1).0.ledger);
+
+        let parts = match &Vec::from_iter(std::mem::take(&mut totals.from_sites))[..] {
+            [] => vec![(String::new(), totals)],
+            [only] => vec![(only.clone(), totals)],
+            several => {
+                let part =
+                    |it: &String| Ok((it.clone(), self.gather(query, None, (&recent, Some(it)))?.totals));
+                several.iter().map(part).collect::<Result<_, String>>()?
+            }
+        };
+        let mut by_site = BTreeMap::<_, Totals>::new();
+        for (from_site, mut totals) in parts {
+            // Another node's row would pass for whole, though this one's part of it is under `(other)`.
+            if totals.rows > MOST_ROWS {
+                totals.lack("", Reason::TooMany, minutes.start);
+            }
+            // The neighbours' ledgers tell whether the node was in the fleet before its records begin.
+            totals.excuse(Reason::Down, |minute| minute <= first_recorded);
+            let from_site = if from_site.is_empty() { site.into() } else { from_site };
+            by_site.entry(from_site).or_default().merge(totals, &Only::default());
+        }
+        let began = self.first_second(&recent);
+        Ok(Share { mark: None, has_copies, by_site, minutes, began, awaited_since, ledger, clocks })
     }
 
     fn packed_answer(&self, site: &str, Question { query, about, .. }: &Question) -> Result<Vec<u8>, String> {
         match about {
-            About::Own => self.share(site, query).map(Share::pack),
+            About::Own => {
+                let share = self.share(site, query)?;
+                Ok(Share { mark: self.mark(share.by_site.values().any(|it| it.rows > 0)), ..share }.pack())
+            }
             About::Copies => Ok(self.holdings(self.span(query)?)),
             About::SumOf(marks) => self.share_of_copies(site, query, marks).map(Share::pack),
             About::Files(copied) => self.addition(copied.as_ref()).map_err(|error| error.to_string()),

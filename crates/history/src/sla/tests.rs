@@ -291,7 +291,10 @@ fn the_last_releases_minutes_are_lacking_for_a_tenant_and_for_nobody_else() {
 }
 
 fn copy(gateway: &Store, member: &Store, is_leaving: bool) {
-    gateway.copy_from(is_leaving, |copied| Ok(member.addition(copied.as_ref()).unwrap())).unwrap();
+    let neighbour = Neighbour { id: 9, site: "fra".into(), since: at(0), is_member: true };
+    gateway
+        .copy_from(&neighbour, is_leaving, |copied| Ok(member.addition(copied.as_ref()).unwrap()))
+        .unwrap();
 }
 
 /// The packets in the gateway's copies, and whether any are in doubt.
@@ -379,8 +382,8 @@ fn a_member_that_leaves_within_its_first_minute_lacks_none_before_it() {
     assert_eq!(in_copies(&gateway, 0..30), (7, false));
     let query = Query { since: Some(at(0)), until: Some(at(30)), ..Query::default() };
     let marks = Vec::from_iter(gateway.files.as_ref().unwrap().marks());
-    let totals = gateway.share_of_copies("fra", &query, &marks).unwrap().totals;
-    assert_eq!(super::rows::lacking_minutes(totals.sites.values()), 0);
+    let by_site = gateway.share_of_copies("fra", &query, &marks).unwrap().by_site;
+    assert_eq!(super::rows::lacking_minutes(by_site["fra"].sites.values()), 0);
 }
 
 #[test]
@@ -401,4 +404,31 @@ fn an_answer_is_summed_up_once_however_often_it_is_asked_for_and_whatever_gatewa
     (1..20).for_each(|number| _ = ask(number, About::Files(None)));
     assert_eq!(ask(0, About::Own), first);
     assert_ne!(ask(20, About::Own), first);
+}
+
+#[test]
+fn a_member_whose_disk_fails_does_not_pass_for_one_without_traffic() {
+    let dirs = [(); 2].map(|_| tempfile::tempdir().unwrap());
+    fs::write(dirs[1].path().join("sla"), "").unwrap();
+    let [gateway, member] = dirs.each_ref().map(|it| open(it.path()));
+    run(&member, 0..3);
+    copy(&gateway, &member, true);
+    run(&gateway, 0..10);
+    assert_eq!(in_copies(&gateway, 0..10), (300, false));
+}
+
+#[test]
+fn a_member_with_a_new_id_has_its_records_and_not_those_that_lay_under_that_id() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, new] = ["history-7", "history-9"].map(|it| dir.path().join(it));
+    run(&open(&old), 0..5);
+    run(&open(&new), 0..2);
+    // The second call is that of a daemon which ended before it had noted its new id.
+    for _ in 0..2 {
+        crate::move_archive(&old, &new).unwrap();
+        let store = open(&new);
+        store.note(update(5, []));
+        assert_eq!(counted(&store, 0..5), (500, vec![]));
+    }
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
 }

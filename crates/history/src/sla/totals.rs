@@ -8,6 +8,8 @@ use neap_api::control::sla::{OTHER, Reason, split_row_name};
 use neap_core::Histogram;
 use serde::{Deserialize, Serialize};
 
+use super::ledger::Ledger;
+
 /// The most pairs of a site and a class that a sum keeps apart.
 pub(super) const MOST_ROWS: usize = 1 << 14;
 
@@ -88,6 +90,9 @@ pub(super) struct Site {
     /// The packets that the node's tenants forbade, and that are in no class. A frame stores it behind its rows' lists.
     #[serde(skip)]
     pub forbidden: u64,
+    /// A bit for each second of the minute in which packets were sent that were lost. A frame stores it at its end.
+    #[serde(skip)]
+    pub lossy_seconds: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -95,6 +100,12 @@ pub(super) struct Totals {
     /// The empty name has what is lacking for all sites.
     pub sites: BTreeMap<String, Site>,
     pub rows: usize,
+    /// The sites that this node was in. The empty name is that of records from before they had one. A frame stores this
+    /// and the ledger at its end.
+    #[serde(skip)]
+    pub from_sites: BTreeSet<String>,
+    #[serde(skip)]
+    pub ledger: Ledger,
 }
 
 /// The part of the figures that a query is about.
@@ -102,6 +113,8 @@ pub(super) struct Totals {
 pub(super) struct Only<'a> {
     pub sites: Option<BTreeSet<&'a str>>,
     pub tenant: Option<&'a str>,
+    /// As in [`Totals::from_sites`].
+    pub from_site: Option<&'a str>,
 }
 
 impl Only<'_> {
@@ -148,6 +161,11 @@ impl Totals {
     }
 
     pub fn merge(&mut self, other: Self, only: &Only<'_>) {
+        if only.from_site.is_some_and(|it| !other.from_sites.contains(it)) {
+            return;
+        }
+        self.from_sites.extend(other.from_sites);
+        self.ledger.merge(other.ledger);
         for (name, site) in other.sites.into_iter().filter(|(name, _)| only.has_site(name)) {
             // Forbidden packets are not counted by tenant.
             self.forbid(&name, if only.tenant.is_none() { site.forbidden } else { 0 });
@@ -157,6 +175,7 @@ impl Totals {
                 }
                 self.add(&name, &class, &figures);
             }
+            self.sites.get_mut(&name).into_iter().for_each(|it| it.lossy_seconds |= site.lossy_seconds);
             for (&reason, minutes) in &site.lacking {
                 named(&mut self.sites, &name).lacking.entry(reason).or_default().merge(minutes);
             }
@@ -199,7 +218,8 @@ impl Totals {
     /// Cuts one minute's totals down to its `most` busiest rows, and one for all the rest. The minute is then lacking
     /// for their sites, or for all sites if those are too many to name.
     pub fn shrink(&mut self, most: usize, minute: i64) {
-        let sites = std::mem::take(self).sites;
+        let sites = std::mem::take(&mut self.sites);
+        self.rows = 0;
         let mut rows = Vec::from_iter(
             sites.iter().flat_map(|(name, site)| site.classes.iter().map(move |it| (name, it))),
         );
@@ -216,6 +236,7 @@ impl Totals {
         for (name, site) in &sites {
             let has_room = self.sites.len() < most || self.sites.contains_key(name);
             self.forbid(if has_room { name } else { OTHER }, site.forbidden);
+            self.sites.get_mut(name).into_iter().for_each(|it| it.lossy_seconds = site.lossy_seconds);
         }
     }
 }

@@ -47,6 +47,14 @@ struct Used {
     refused: Vec<Range<Time>>,
 }
 
+/// A node that has had no traffic lately, as far as this one has seen.
+struct Unused {
+    /// The last time in which it had no route.
+    outage: Range<Time>,
+    /// Traffic that begins this soon after the outage may have been tried during it.
+    retried_within: Span,
+}
+
 fn lasting_since(time: Option<&Range<Time>>) -> Option<Time> {
     time.filter(|it| it.end == Time::NEVER).map(|it| it.start)
 }
@@ -85,8 +93,7 @@ pub struct FarEnds {
     used: BTreeMap<NodeId, Used>,
     /// By id, name and site.
     former: BTreeMap<(u16, String, String), FarPlace>,
-    /// The last time in which each of the other nodes had no route.
-    unused: BTreeMap<NodeId, Range<Time>>,
+    unused: BTreeMap<NodeId, Unused>,
     /// The start of a daemon that follows another. Guards may have refused packets for any node since then.
     guarded_since: Option<Time>,
     /// The sites of the nodes whose traffic was first seen as a long outage ended, each with that outage.
@@ -141,11 +148,15 @@ impl FarEnds {
 
     /// A node without a site is a site of its own.
     pub fn site(&self, cx: &Context, node: NodeId) -> String {
+        self.known_site(cx, node).unwrap_or_else(|| cx.name(node))
+    }
+
+    pub fn known_site(&self, cx: &Context, node: NodeId) -> Option<String> {
         let told = cx
             .router
             .record(node)
             .map(|it| it.site.as_ref().filter(|site| !site.is_empty()).unwrap_or(&it.name));
-        told.or(self.used.get(&node).map(|it| &it.site)).cloned().unwrap_or_else(|| cx.name(node))
+        told.or(self.used.get(&node).map(|it| &it.site)).cloned()
     }
 
     /// Gives the node's site.
@@ -155,10 +166,22 @@ impl FarEnds {
             Some(used) if used.site == site && name.is_none_or(|it| *it == used.name) => {}
             Some(used) => self.remember(used.place(cx, now, node)),
             None => {
-                let has_just_ended = |it: &Range<Time>| it.end <= now && now - it.end < FORGET_AFTER;
-                let outage = self.unused.remove(&node).filter(has_just_ended);
-                let long = outage.filter(|it| it.end - it.start > HANDED_OVER_FOR);
-                self.revealed.extend(long.map(|it| (site.clone(), it)));
+                let mut used = Used::default();
+                match self.unused.remove(&node) {
+                    Some(Unused { outage, .. }) if outage.end == Time::NEVER => used.unrouted = Some(outage),
+                    Some(Unused { outage, retried_within }) => {
+                        let hides_packets =
+                            now - outage.end < retried_within && outage.end - outage.start > HANDED_OVER_FOR;
+                        self.revealed.extend(hides_packets.then(|| (site.clone(), outage)));
+                    }
+                    None => {
+                        used.unrouted = self
+                            .guarded_since
+                            .filter(|_| !cx.routed.contains(&node))
+                            .map(|it| it..Time::NEVER)
+                    }
+                }
+                self.used.insert(node, used);
             }
         }
         let used = self.used.entry(node).or_default();
@@ -176,8 +199,15 @@ impl FarEnds {
     pub fn reach_changed(&mut self, cx: &Context, now: Time, node: NodeId) {
         let is_routed = cx.routed.contains(&node);
         let Some(used) = self.used.get_mut(&node) else {
-            let lost_at = self.unused.get(&node).map(|it| it.start).or(self.guarded_since).unwrap_or(now);
-            self.unused.insert(node, if is_routed { lost_at..now } else { now..Time::NEVER });
+            // Only a node that has been here before had guards, and a pool's id may have been another member's.
+            let last = self.unused.get(&node);
+            let retried_within =
+                if last.is_some() && cx.pool_of(node).is_none() { IDLE_AFTER } else { FORGET_AFTER };
+            let lost_at = last.map(|it| it.outage.start).or(self.guarded_since).unwrap_or(now);
+            let outage = if is_routed { lost_at..now } else { now..Time::NEVER };
+            self.unused.insert(node, Unused { outage, retried_within });
+            self.is_published &= is_routed;
+            self.has_returned_nodes |= is_routed;
             return;
         };
         match (used.lost_at(), is_routed) {
@@ -214,13 +244,24 @@ impl FarEnds {
             let lost = self.used.iter().filter(|(_, it)| {
                 it.unrouted.as_ref().is_some_and(|it| now - it.end < PREFIXES_RETURN_WITHIN)
             });
-            self.has_returned_nodes = lost.clone().any(|(_, it)| it.lost_at().is_none());
+            // Traffic may begin while its node is lost, so the nodes that have had none are listed too.
+            let is_away =
+                |node| self.unused.get(node).is_none_or(|it| now - it.outage.end < PREFIXES_RETURN_WITHIN);
+            let unused = prefixes.known_nodes().iter().filter(|&(node, _)| {
+                *node != cx.config.id
+                    && !self.used.contains_key(node)
+                    && is_away(node)
+                    && !cx.is_vacant(*node)
+            });
+            self.has_returned_nodes = lost.clone().any(|(_, it)| it.lost_at().is_none())
+                || unused.clone().any(|(node, _)| cx.routed.contains(node));
+            let unused = unused.flat_map(|(&node, it)| it.prefixes.iter().map(move |&prefix| (prefix, node)));
             // A revoked node is no longer known, but the packets for its networks are still its loss.
             let all = lost.flat_map(|(&node, used)| {
                 let known = prefixes.known_nodes().get(&node).into_iter().flat_map(|it| &it.prefixes);
                 known.copied().chain(used.networks.prefixes()).map(move |prefix| (prefix, node))
             });
-            cx.plane.traffic.blocks.set_lost_nodes(all);
+            cx.plane.traffic.blocks.set_lost_nodes(unused.chain(all));
         }
     }
 
@@ -301,7 +342,11 @@ impl FarEnds {
             _ => now - it.last >= IDLE_AFTER,
         }));
         self.is_published &= gone.is_empty() && !self.has_returned_nodes;
-        gone.into_iter().for_each(|(node, it)| self.remember(it.place(cx, now, node)));
+        for (node, used) in gone {
+            self.remember(used.place(cx, now, node));
+            let outage = used.unrouted.unwrap_or_default();
+            self.unused.insert(node, Unused { outage, retried_within: Span::ZERO });
+        }
         self.is_saved &= !self.edits.tidy(cx, now);
         if !std::mem::replace(&mut self.is_saved, true) {
             let mut ends = Vec::from_iter(self.former.values().map(|it| it.until));

@@ -1,31 +1,43 @@
-//! This node's part in the fleet's figures: who may have its own, and whose it keeps for them.
+//! This node's part in the fleet's figures: who may have its own, whose it keeps for them, and who must have some.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::task::Poll;
 
 use neap_api::control::Answer;
 use neap_api::control::errand::Errand;
 use neap_api::control::fleet_sla::Question;
+use neap_api::text::Plain;
 use neap_core::{ErrandId, NodeId, Span, Time};
-use neap_history::sla::{Update, Wanted};
+use neap_history::sla::{Neighbour, Update, Wanted};
+use serde_json::Value;
 
+use super::far_ends::FarEnds;
+use super::observed::date;
 use crate::context::Context;
 use crate::interface::{Asker, HistoryQuery, HistoryQuestion, Output};
+use crate::peers::Peers;
+use crate::prefixes::Prefixes;
 
 /// A member that is killed takes the figures of up to this long with it.
 const COPY_EVERY: Span = Span::secs(10);
 /// One that leaves waits so long for the reports on its last packets, and then so long for its gateways.
 const REPORTED_WITHIN: Span = Span::secs(10);
-const COPIED_WITHIN: Span = Span::secs(4);
+const COPIED_WITHIN: Span = Span::secs(10);
 
 #[derive(Default)]
 pub struct FleetRecords {
     next_copy: Time,
+    /// Since when each has been a neighbour.
+    neighbours: BTreeMap<NodeId, Time>,
     /// Whether any of this run's packets have been in a block, and whether any still await their reports.
     has_sent: bool,
     awaits_reports: bool,
     /// Once this member leaves, until when it waits for those reports, and then its errands to the gateways.
     reports_by: Option<Time>,
     handing_over: Option<Vec<ErrandId>>,
+    /// Whether some gateway has stored the last records, and otherwise why one has not.
+    is_kept: bool,
+    failure: Option<String>,
 }
 
 fn node_of(cx: &Context, asker: Asker) -> NodeId {
@@ -37,19 +49,44 @@ fn push(cx: &mut Context, asker: Option<Asker>, about: HistoryQuestion) {
 }
 
 impl FleetRecords {
-    /// Has a gateway copy the records of the members among its `neighbours`, if that is due.
+    /// Follows who the neighbours are. When it is due, it lists them for the ledger, and has the members' records copied.
     pub fn tend(
         &mut self,
         cx: &mut Context,
         now: Time,
-        neighbours: impl FnOnce(&Context) -> BTreeSet<NodeId>,
-    ) {
-        if now >= self.next_copy && cx.config.policy.as_ref().is_some_and(|it| !it.pools.is_empty()) {
-            self.next_copy = now + COPY_EVERY;
-            let members = Vec::from_iter(neighbours(cx).into_iter().filter(|&it| cx.pool_of(it).is_some()));
-            if !members.is_empty() {
-                push(cx, None, HistoryQuestion::Copy(members));
-            }
+        (peers, prefixes, far_ends): (&Peers, &Prefixes, &FarEnds),
+    ) -> Vec<Neighbour> {
+        // A node of the inventory stays in the fleet while its tunnel is down, and its host may go on sending.
+        let stays = |node: NodeId| {
+            cx.pool_of(node).is_none()
+                && prefixes.known_nodes().contains_key(&node)
+                && !prefixes.is_revoked(node)
+        };
+        let present = peers
+            .iter()
+            .filter_map(|(link, _)| cx.router.last_neighbour(link).filter(|&it| cx.is_up(link) || stays(it)));
+        self.neighbours = present.map(|it| (it, self.neighbours.get(&it).copied().unwrap_or(now))).collect();
+        if now < self.next_copy {
+            return Vec::new();
+        }
+        self.next_copy = now + COPY_EVERY;
+        let all = Vec::from_iter(self.neighbours.keys().map(|&it| self.neighbour(cx, now, far_ends, it)));
+        let members = Vec::from_iter(all.iter().filter(|it| it.is_member).cloned());
+        if !members.is_empty() {
+            push(cx, None, HistoryQuestion::Copy(members));
+        }
+        all
+    }
+
+    fn neighbour(&self, cx: &Context, now: Time, far_ends: &FarEnds, node: NodeId) -> Neighbour {
+        let (pool, since) = (cx.pool_of(node), self.neighbours.get(&node).copied().unwrap_or(now));
+        let listed = || Some(cx.config.directory()?.places.get(&node)?.site.clone());
+        let site = pool.map(|it| it.site.clone()).or_else(|| far_ends.known_site(cx, node)).or_else(listed);
+        Neighbour {
+            id: node.0,
+            site: site.unwrap_or_default(),
+            since: date(cx, now, since),
+            is_member: pool.is_some(),
         }
     }
 
@@ -66,19 +103,39 @@ impl FleetRecords {
         {
             return false;
         }
+        let was_over = self.handing_over.as_ref().is_some_and(Vec::is_empty);
         let errands = self.handing_over.get_or_insert_with(|| {
-            let gateways = cx
-                .pool_of(cx.config.id)
-                .filter(|_| self.has_sent)
-                .map_or(Vec::new(), |it| it.gateways.clone());
+            let gateways = cx.pool_of(cx.config.id).map_or(Vec::new(), |it| it.gateways.clone());
             let request = serde_json::to_vec(&Errand::KeepRecords).expect("plain data serialises");
             gateways
                 .into_iter()
                 .map(|it| cx.router.start_errand(now, it, request.clone(), COPIED_WITHIN))
                 .collect()
         });
-        errands.retain(|&id| cx.router.poll_errand(now, id).is_pending());
-        errands.is_empty()
+        errands.retain(|&id| {
+            let Poll::Ready(reply) = cx.router.poll_errand(now, id) else { return true };
+            let gateway = cx.name(id.node);
+            match reply.and_then(|it| serde_json::from_slice::<Value>(&it).ok()) {
+                Some(Value::Null) => self.is_kept = true,
+                Some(refusal) => {
+                    let why = refusal["error"].as_str().unwrap_or("it refused");
+                    self.failure = Some(format!("{gateway}: {why}"));
+                }
+                None if self.has_sent => _ = self.failure.get_or_insert(format!("{gateway} did not answer")),
+                None => {}
+            }
+            false
+        });
+        let is_over = errands.is_empty();
+        if let Some(why) = self.unkept().filter(|_| is_over && !was_over) {
+            tracing::warn!("no gateway has stored this member's figures for `neap sla`: {}", Plain(&why));
+        }
+        is_over
+    }
+
+    /// Why no gateway has stored the last records of this member, if that is how its handing over has ended.
+    pub fn unkept(&self) -> Option<String> {
+        self.failure.clone().filter(|_| !self.is_kept)
     }
 
     /// Takes [`Errand::Sla`], and gives the answer unless the history will.
@@ -101,11 +158,12 @@ impl FleetRecords {
     }
 
     /// The same for [`Errand::KeepRecords`].
-    pub fn keep(cx: &mut Context, asker: Asker) -> Option<Answer> {
+    pub fn keep(&self, cx: &mut Context, now: Time, far_ends: &FarEnds, asker: Asker) -> Option<Answer> {
         let member = node_of(cx, asker);
         if cx.pool_of(member).is_none() {
             return Some(Answer::refused("only the records of a pool's member are kept"));
         }
+        let member = self.neighbour(cx, now, far_ends, member);
         push(cx, Some(asker), HistoryQuestion::Copy(vec![member]));
         None
     }

@@ -19,6 +19,7 @@ use super::row_names::RowNames;
 use super::wayless::Wayless;
 use crate::context::Context;
 use crate::interface::Output;
+use crate::peers::Peers;
 use crate::prefixes::Prefixes;
 use crate::restart::Handover;
 use crate::saved::SavedFarEnds;
@@ -78,6 +79,11 @@ fn reasons(outcome: &Outcome) -> impl Iterator<Item = Reason> {
     is_untimed.then_some(Reason::ClocksUnsteady).into_iter().chain(unknown)
 }
 
+/// A node without a site is a site of its own.
+fn own_site(cx: &Context) -> String {
+    if cx.config.site.is_empty() { cx.config.name.clone() } else { cx.config.site.clone() }
+}
+
 fn figures(outcome: &Outcome) -> Figures {
     let is_skewed =
         outcome.delays.quantile(0.5).is_some_and(|median| outcome.skew > LEAST_SKEW.max(median / 20));
@@ -113,7 +119,7 @@ impl Sla {
         blocks.arrived.start(now);
         saved.unexplained.extend(unexplained);
         let follows_a_run = has_inherited || !saved.far_sites.is_empty();
-        let mut update = Update { time: cx.wall, ..Update::default() };
+        let mut update = Update { time: cx.wall, site: own_site(cx), ..Update::default() };
         // Only a handover proves that the packets since the last run are all waiting to be counted.
         match handover {
             Some(handover) => update.watched = (now - Time(handover.written_us)).min(PAUSED_AFTER),
@@ -148,14 +154,16 @@ impl Sla {
         &mut self,
         cx: &mut Context,
         now: Time,
-        prefixes: &Prefixes,
+        (peers, prefixes): (&Peers, &Prefixes),
         guards: &[IpNet],
         troubles: BTreeSet<Reason>,
     ) {
         let ((then, wall_then), time) = (std::mem::replace(&mut self.updated, (now, cx.wall)), cx.wall);
-        let date = |at: Time| date(cx, now, at);
         let watched = if now - then > PAUSED_AFTER { Span::ZERO } else { now - then };
-        let mut update = Update { time, watched, ..Update::default() };
+        let neighbours = self.fleet.tend(cx, now, (peers, prefixes, &self.far_ends));
+        let date = |at: Time| date(cx, now, at);
+        let clock = cx.router.shared_time(now).map(|it| (time.as_microsecond() as u32).wrapping_sub(it));
+        let mut update = Update { time, watched, site: own_site(cx), clock, neighbours, ..Update::default() };
         if (time.duration_since(wall_then) - duration(now - then)).abs() >= LEAST_CLOCK_STEP {
             update.lacking.extend([wall_then, time].map(|at| (at, None, Reason::ClockStep)));
         }

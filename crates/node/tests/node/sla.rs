@@ -1,5 +1,6 @@
 //! The figures of `neap sla`, beside what a game's two ends saw for themselves.
 
+mod evidence;
 mod fleet;
 mod flows;
 mod forbidden;
@@ -13,7 +14,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use neap_api::control::sla::{Query, Reason, Row, Sla};
-use neap_api::control::{Answer, Request};
+use neap_api::control::{Answer, Request, history};
+use neap_cli::history::figures;
 use neap_core::{Span, Time};
 use neap_io::memory::Datagram;
 use neap_packet::DataPacket;
@@ -442,6 +444,27 @@ fn a_far_end_that_never_reports_is_awaited_and_then_named_and_never_has_a_figure
     let (row, lacking) = finish(&mut network, game);
     assert_eq!((row.loss, row.p99_ms, row.longest_gap_ms), (None, None, None));
     assert_eq!((row.unknown_packets, lacking), (network[game].sent.len() as u64, vec![Reason::NoReport]));
+}
+
+#[test]
+fn loss_in_part_of_a_minute_keeps_the_history_from_clearing_that_part_and_no_other() {
+    let (mut network, game) = line();
+    network.run_for(Time(0) + Span::secs(1080 + 35) - network.now);
+    network.lose_at_random(1, 2, 0.1);
+    network.run_for(Span::secs(15));
+    network.wire(1, 2).drop_if(|_| false);
+    network.run_for(Span::secs(120));
+    finish(&mut network, game);
+    let has_loss = |seconds: [i64; 2]| {
+        let [since, until] = seconds.map(|it| jiff::Timestamp::from_second(1_800_001_080 + it).ok());
+        figures::parts(&history::Query { since, until, ..<_>::default() }).iter().any(|part| {
+            let query = Query { since: part.since, until: part.until, ..Query::default() };
+            let Answer::Sla(sla) = network[1].sla.answer(&query, |_| unreachable!()) else { panic!() };
+            !figures::losses(part, &sla).is_empty()
+        })
+    };
+    assert_eq!([[10, 130], [-50, 45], [40, 44], [0, 60]].map(has_loss), [true; 4]);
+    assert_eq!([[55, 130], [-50, 30], [5, 25]].map(has_loss), [false; 3]);
 }
 
 #[test]

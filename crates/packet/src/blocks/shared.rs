@@ -36,7 +36,8 @@ impl Blocks {
         *self.lost_nodes.write() = map;
     }
 
-    pub(crate) fn lost_node(&self, address: IpAddr) -> Option<NodeId> {
-        self.lost_nodes.read().longest(address).map(|(_, &node)| node)
+    /// Gives the length of its prefix too.
+    pub(crate) fn lost_node(&self, address: IpAddr) -> Option<(u8, NodeId)> {
+        self.lost_nodes.read().longest(address).map(|(length, &node)| (length, node))
     }
 }

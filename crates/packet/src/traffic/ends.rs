@@ -108,7 +108,10 @@ impl Recorder {
             .prefixes
             .anycast(address)
             .and_then(|_| self.traffic.connections.peek(self.traffic.connection_key(packet)));
-        let dest = connection.or_else(|| view.prefixes.lookup(address)).or_else(|| blocks.lost_node(address));
+        let lost = || {
+            blocks.lost_node(address).filter(|it| !view.prefixes.is_no_exits(address, it.0)).map(|it| it.1)
+        };
+        let dest = connection.or_else(|| view.prefixes.lookup(address)).or_else(lost);
         let Some(dest) = dest else { return };
         let Some(whose) = self.identify(packet) else {
             return self.blocks.forbidden.push(dest);

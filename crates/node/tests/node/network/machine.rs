@@ -126,7 +126,11 @@ pub struct Machine {
     pub key_work_takes: Span,
     pub key_work_count: usize,
     pub clock: HostClock,
-    pub sla: neap_history::sla::Store,
+    /// By so many seconds the wall clock is ahead.
+    pub wall_ahead_s: i64,
+    pub sla: Arc<neap_history::sla::Store>,
+    /// The members whose records are to be copied, and the errand of one that leaves. A host without `sla_dir` copies none.
+    pub(super) copy_jobs: Vec<(Vec<neap_history::sla::Neighbour>, Option<neap_core::ErrandId>)>,
     shares: neap_history::sla::Shares,
     /// With this, each daemon finds only the figures that the last one has written there.
     pub sla_dir: Option<tempfile::TempDir>,
@@ -169,7 +173,9 @@ impl Machine {
             key_work_takes: Span::ZERO,
             key_work_count: 0,
             clock: HostClock::default(),
-            sla: neap_history::sla::Store::new(None),
+            wall_ahead_s: 0,
+            sla: neap_history::sla::Store::new(None).into(),
+            copy_jobs: Vec::new(),
             shares: Default::default(),
             sla_dir: None,
             is_stalled: false,
@@ -298,9 +304,13 @@ impl Machine {
         Settings::new(self.file(), stored)
     }
 
+    fn own_clocks(&self, now: Now) -> Now {
+        Now { wall: now.wall + jiff::SignedDuration::from_secs(self.wall_ahead_s), ..self.clock.both_at(now) }
+    }
+
     pub fn start(&mut self, now: Now, seed: u64) {
         assert!(!self.is_running());
-        let (now, settings) = (self.clock.both_at(now), self.stored_settings());
+        let (now, settings) = (self.own_clocks(now), self.stored_settings());
         match settings.in_force.is_member() {
             true => self.await_seat(now.time, seed),
             false => self.run(now, seed, settings),
@@ -313,7 +323,7 @@ impl Machine {
         self.io.set_time(now.time);
         self.disk.latest = self.disk.read();
         if let Some(dir) = &self.sla_dir {
-            self.sla = neap_history::sla::Store::new(Some(dir.path().into()));
+            self.sla = neap_history::sla::Store::new(Some(dir.path().into())).into();
         }
 
         let (host, inbox) = (self.host(settings.in_force.clone()), Arc::<Inbox>::default());
@@ -371,9 +381,9 @@ impl Machine {
 
     /// The next step will be a turn.
     pub fn give(&mut self, now: Now, input: Input<'_>) {
-        let daemon = self.daemon.as_mut().expect("the daemon runs");
+        let (now, daemon) = (self.own_clocks(now), self.daemon.as_mut().expect("the daemon runs"));
         daemon.inbox.is_urgent.store(true, Relaxed);
-        daemon.node.handle(self.clock.both_at(now), input);
+        daemon.node.handle(now, input);
     }
 
     pub fn due(&self) -> Time {
@@ -398,7 +408,7 @@ impl Machine {
         if self.is_stalled {
             return;
         }
-        let now = self.clock.both_at(now);
+        let now = self.own_clocks(now);
         self.tend_membership(now);
         let Some(Daemon { node, plane, inbox, next_sweep, stepped, key_work, .. }) = &mut self.daemon else {
             return;
@@ -461,6 +471,14 @@ impl Machine {
                 Output::QueryHistory(query) => {
                     let answer = match query.about {
                         neap_node::HistoryQuestion::Sla(wanted) => self.shares.part(&self.sla, &wanted),
+                        neap_node::HistoryQuestion::Copy(members) if self.sla_dir.is_some() => {
+                            let errand = query.asker.and_then(|it| match it {
+                                neap_node::Asker::Node(id) => Some(id),
+                                neap_node::Asker::Client(_) => None,
+                            });
+                            self.copy_jobs.push((members, errand));
+                            continue;
+                        }
                         _ => Answer::refused("this host keeps no history and no copies"),
                     };
                     match query.asker {

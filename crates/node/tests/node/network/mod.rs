@@ -45,6 +45,8 @@ pub struct Network {
     /// The commands' threads, and what they wait for.
     threads: Arc<Threads>,
     waits: Vec<Wait>,
+    /// The gateways that are copying the records of a member that leaves, each with that member's errand.
+    last_copies: Vec<(usize, neap_core::ErrandId, Job<Answer>)>,
 }
 
 /// Building it.
@@ -61,6 +63,7 @@ impl Network {
             last_client: ClientId(0),
             threads: Arc::default(),
             waits: Vec::new(),
+            last_copies: Vec::new(),
         };
         network.set_time(network.now);
         for &(a, b) in tunnels {
@@ -164,6 +167,7 @@ impl Network {
         let end = self.now + span;
         while self.now < end {
             self.serve_commands();
+            self.copy_records();
             let machines =
                 self.machines.iter().map(Machine::due).chain(self.waits.iter().map(|wait| wait.until));
             let due =
@@ -173,11 +177,36 @@ impl Network {
         }
     }
 
+    /// Does the work of the gateways' threads that copy their members' records.
+    fn copy_records(&mut self) {
+        for node in 1..=self.machines.len() {
+            for (members, errand) in std::mem::take(&mut self[node].copy_jobs) {
+                let store = self[node].sla.clone();
+                let job = self.spawn(node, move |daemon| {
+                    let copy =
+                        |it| neap_cli::fleet_sla::copy_records(daemon, &store, it, errand.is_some()).err();
+                    members.iter().filter_map(copy).last().map_or(Answer::SlaPart(None), Answer::refused)
+                });
+                self.last_copies.extend(errand.map(|it| (node, it, job)));
+            }
+        }
+        for (node, errand, job) in std::mem::take(&mut self.last_copies) {
+            match job.try_recv() {
+                Ok(answer) => self.give(node, Input::HistoryAnswer(errand, answer)),
+                Err(_) => self.last_copies.push((node, errand, job)),
+            }
+        }
+    }
+
     /// Lets the commands run, one thread after the other, until all of them wait for a later time.
     fn serve_commands(&mut self) {
         loop {
             for mut wait in self.threads.settle() {
-                wait.client = wait.request.take().map(|request| self.post(wait.node, request));
+                wait.client = wait
+                    .request
+                    .take()
+                    .filter(|_| self[wait.node].is_running())
+                    .map(|request| self.post(wait.node, request));
                 self.waits.push(wait);
             }
             let is_answered =

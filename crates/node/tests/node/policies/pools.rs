@@ -1,5 +1,6 @@
 //! Servers that join a pool by a token. Nodes 1 and 2 are its gateways, node 3 is at a far site, and the other hosts are servers.
 
+mod figures;
 mod seeded;
 
 use std::collections::BTreeSet;

@@ -2,7 +2,6 @@
 
 use neap_api::control::history::Event;
 use neap_api::control::reading::TROUBLING_LOSS;
-use neap_cli::history::figures;
 use rand::seq::IndexedRandom;
 
 use super::unseen::{NOT_ALLOWED, OTHER_TENANT, UNANNOUNCED, slip};
@@ -162,7 +161,8 @@ fn compare_answers(prepare: fn(&mut Network)) {
         let is_told =
             (1..=3).any(|it| network[it].events.iter().chain(&network[it].troubles).any(Event::is_trouble));
         let sla = ask(&network, "lon");
-        let is_told = is_told || figures::refusals(&sla).chain(figures::losses(&sla)).next().is_some();
+        let is_told =
+            is_told || figures::refusals(&sla).chain(figures::losses(&<_>::default(), &sla)).next().is_some();
         let loss = lost(&network, game) as f64 / network[game].sent.len() as f64;
         let is_whole = lacking.is_empty() && row.loss.and(row.longest_gap_ms).is_some();
         let verdict = match judge(&network, game, &row)

@@ -139,6 +139,42 @@ fn a_flow_that_begins_while_its_far_end_is_long_dead_is_not_called_lossless() {
 }
 
 #[test]
+fn a_flow_that_is_first_tried_during_an_outage_is_not_called_lossless() {
+    for (begins_s, outage_s, gives_up) in [(4, 8, false), (4, 8, true), (4, 30, true), (15, 30, true)] {
+        let mut tried = None;
+        let (mut network, later) = line_after(
+            |_| {},
+            |network| {
+                network.crash(3);
+                network.run_for(Span::secs(begins_s));
+                let game = *tried.insert(network.stream(1, 3, 100));
+                network[game].every = Span::millis(20);
+                network.run_for(Span::secs(3));
+                if gives_up {
+                    network[game].next = Time::NEVER;
+                }
+                network.run_for(Span::secs(outage_s - begins_s - 3));
+                network.start(3);
+                network.run_for(Span::secs(20));
+            },
+        );
+        let (game, others) = (tried.unwrap(), network[later].sent.len());
+        (network[game].next, network[later].next) = (network.now, Time::NEVER);
+        network.run_for(Span::secs(1));
+        network[game].next = Time::NEVER;
+        network.run_for(Span::secs(15));
+        let rows = ask(&network, "lon").rows;
+        let (lost, sent) = (lost(&network, game), network[game].sent.len() + others);
+        let is_counted = rows.iter().map(|it| it.lost + it.unknown_packets).sum::<u64>() >= lost;
+        assert!(
+            lost >= 150 && (is_counted || rows.iter().all(|it| it.most_loss.is_none())),
+            "{lost} of {sent}: {rows:?}"
+        );
+        assert!(is_counted || outage_s > 8, "{rows:?}");
+    }
+}
+
+#[test]
 fn a_dead_gateway_whose_network_another_serves_leaves_its_sites_loss_known() {
     let (mut network, game) = line_with(|network| {
         network.configure(2, "site = 'lon'");
