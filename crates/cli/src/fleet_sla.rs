@@ -1,16 +1,16 @@
 //! Fetches every node's share of the figures for `neap sla --fleet`.
 //!
 //! All nodes are first told to sum their shares up, so that they read their disks at the same time. Then each share is
-//! fetched in parts. Only a few parts are ever under way, so the nodes' own messages find room beside them.
+//! fetched in parts. The parts that are under way fit one link's queue, and another is asked for only when one has come.
+//! So the pace is that of the narrowest tunnel, and no reply is dropped for the others' sake.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use anyhow::anyhow;
-use neap_api::control::errand::{Errand, UNKNOWN};
+use neap_api::control::errand::{Errand, PATIENCE, UNKNOWN};
 use neap_api::control::fleet_sla::{About, FleetSla, Part, Question};
 use neap_api::control::policy::Packed;
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Status, sla};
@@ -19,10 +19,11 @@ use neap_config::policy::Policy;
 use neap_history::sla::{FleetSum, Holding, Neighbour, Share, Store};
 
 const AT_ONCE: usize = 48;
-/// A reply is lost with any of its datagrams, so each failure halves the size of the parts.
-const PART_SIZES: [usize; 5] = [11_000, 5_500, 2_750, 1_400, 700];
-/// A part that has not come after this long is asked for again, and each further try waits as much longer.
-const FIRST_WAIT: Duration = Duration::from_secs(2);
+/// So many bytes of shares may be under way. In Base64 they take two thirds of a link's queue.
+const UNDER_WAY: usize = 128 << 10;
+/// A reply is lost with any of its datagrams, so each failure halves the size of the parts, down to the first of these.
+const PART_SIZES: [usize; 2] = [700, 11_000];
+const TRIES: usize = 5;
 /// No sound node's share is larger.
 const MOST_BYTES: usize = 16 << 20;
 /// So many marks fit an errand.
@@ -65,14 +66,38 @@ fn site_of(daemon: &dyn Daemon, node: u16) -> Option<String> {
     control::ask(daemon, &Request::Site { destination: node.to_string() }, DEFAULT_TIMEOUT).ok()
 }
 
-/// Asks one node for the whole of its answer.
-fn fetch(daemon: &dyn Daemon, node: u16, question: &Question) -> Result<Vec<u8>, String> {
-    let (mut whole, mut size, mut failures, mut first) = (Vec::new(), 0, 0, None);
+/// Puts questions to nodes, any number at a time.
+struct Fetcher<'a> {
+    daemon: &'a dyn Daemon,
+    /// The answers that are being fetched. They have equal parts of [`UNDER_WAY`].
+    fetching: AtomicUsize,
+}
+
+impl Fetcher<'_> {
+    /// Asks one node for the whole of its answer.
+    fn fetch(&self, node: u16, question: &Question) -> Result<Vec<u8>, String> {
+        self.fetching.fetch_add(1, Relaxed);
+        // The others that start with this one have not been counted yet.
+        let size = |had| UNDER_WAY / if had == 0 { AT_ONCE } else { self.fetching.load(Relaxed) };
+        let answer = fetch(self.daemon, node, question, size);
+        self.fetching.fetch_sub(1, Relaxed);
+        answer
+    }
+}
+
+/// `room` says how large a part may be, once so many bytes have come.
+fn fetch(
+    daemon: &dyn Daemon,
+    node: u16,
+    question: &Question,
+    room: impl Fn(usize) -> usize,
+) -> Result<Vec<u8>, String> {
+    let ([least, mut most], mut whole, mut first) = (PART_SIZES, Vec::new(), None);
+    let (mut failures, mut heard) = (0, daemon.now());
     loop {
-        let bytes = Some(whole.len()..whole.len() + PART_SIZES[size]);
-        let request =
-            Request::Errand { node: Some(node), errand: Errand::Sla { question: question.clone(), bytes } };
-        match control::ask(daemon, &request, FIRST_WAIT * (failures + 1)) {
+        let size = room(whole.len()).clamp(least, most);
+        let errand = Errand::Sla { question: question.clone(), bytes: Some(whole.len()..whole.len() + size) };
+        match control::ask_node(daemon, Some(node), errand) {
             Ok(Part { bytes: Packed(bytes), length, checksum }) => {
                 if *first.get_or_insert(checksum) != checksum {
                     return Err("it is being asked too much; try again".into());
@@ -82,17 +107,17 @@ fn fetch(daemon: &dyn Daemon, node: u16, question: &Question) -> Result<Vec<u8>,
                 if whole.len() >= length || is_stuck {
                     return Ok(whole);
                 }
-                failures = 0;
+                (failures, heard) = (0, daemon.now());
             }
             Err(Error::Refused(why)) if why == UNKNOWN => return Err("it runs a version before 0.5.0".into()),
-            Err(error) if failures as usize + 1 == PART_SIZES.len() => {
+            Err(error) if failures + 1 == TRIES || daemon.now() - heard >= 2 * PATIENCE => {
                 return Err(if let Error::Refused(why) = error {
                     why
                 } else {
                     "it did not answer in time".into()
                 });
             }
-            Err(_) => (size, failures) = ((size + 1).min(PART_SIZES.len() - 1), failures + 1),
+            Err(_) => (most, failures) = ((size / 2).max(least), failures + 1),
         }
     }
 }
@@ -106,23 +131,21 @@ pub fn copy_records(
 ) -> Result<(), String> {
     own.copy_from(member, is_leaving, |copied| {
         let number = getrandom::u32().map_err(|error| error.to_string())?;
-        fetch(
-            daemon,
-            member.id,
-            &Question { number, query: sla::Query::default(), about: About::Files(copied) },
-        )
+        let question = Question { number, query: sla::Query::default(), about: About::Files(copied) };
+        fetch(daemon, member.id, &question, |_| usize::MAX)
     })
 }
 
 /// Adds the records that were not `heard` from their own nodes, each from the gateway that has the fullest copy.
 fn add_former_members(
-    daemon: &dyn Daemon,
+    fetcher: &Fetcher<'_>,
     question: &Question,
     gateways: &[&Node],
     heard: &BTreeSet<u64>,
     sum: &mut FleetSum,
 ) {
-    let ask = |gateway: &Node, about| fetch(daemon, gateway.id, &Question { about, ..question.clone() });
+    let daemon = fetcher.daemon;
+    let ask = |gateway: &Node, about| fetcher.fetch(gateway.id, &Question { about, ..question.clone() });
     let holdings = control::for_so_many(daemon, AT_ONCE, gateways, |gateway| {
         Holding::unpack(&ask(gateway, About::Copies)?).ok_or_else(|| UNREADABLE.to_string())
     });
@@ -167,18 +190,17 @@ pub fn gather(
         let errand = Errand::Sla { question: question.clone(), bytes: None };
         progress(0, nodes.len());
         // A node that misses this sums its share up when that is fetched.
-        _ = node
-            .is_reachable
-            .then(|| daemon.exchange(&Request::Errand { node: Some(node.id), errand }, FIRST_WAIT));
+        _ = node.is_reachable.then(|| control::ask_node::<()>(daemon, Some(node.id), errand));
     });
     // What this node refuses, such as a span in the future, is the question's fault.
     let errand = Errand::Sla { question: question.clone(), bytes: Some(0..0) };
     control::ask_node::<Part>(daemon, None, errand)?;
 
     let (sum, done) = (Mutex::new(FleetSum::default()), AtomicUsize::new(0));
+    let fetcher = Fetcher { daemon, fetching: 0.into() };
     let heard = control::for_so_many(daemon, AT_ONCE, &nodes, |Node { id, name, is_reachable }| {
         let bytes =
-            if *is_reachable { fetch(daemon, *id, &question) } else { Err("it is unreachable".into()) };
+            if *is_reachable { fetcher.fetch(*id, &question) } else { Err("it is unreachable".into()) };
         let share = bytes.and_then(|it| Share::unpack(&it).ok_or(UNREADABLE.into()));
         let site = share.is_err().then(|| site_of(daemon, *id)).flatten();
         let records = share.as_ref().map_or((None, false), |it| (it.mark, it.has_copies));
@@ -192,7 +214,13 @@ pub fn gather(
     });
     let mut sum = sum.into_inner().expect("no thread panics with the lock");
     let gateways = Vec::from_iter(nodes.iter().zip(&heard).filter(|(_, it)| it.1).map(|it| it.0));
-    add_former_members(daemon, &question, &gateways, &heard.iter().filter_map(|it| it.0).collect(), &mut sum);
+    add_former_members(
+        &fetcher,
+        &question,
+        &gateways,
+        &heard.iter().filter_map(|it| it.0).collect(),
+        &mut sum,
+    );
     let report = sum.finish(query.tenant.is_some());
     check_tenant(query, &status, report.rows.is_empty() && report.unheard.is_empty())?;
     Ok(report)

@@ -1,7 +1,8 @@
 //! Errands: one node's daemon puts a request to another's, and gets a reply. The core only carries the bytes.
 //!
-//! A request is one message. Its receiver acknowledges it at once, so the asker soon gives up on a node that
-//! takes no errands, however long the work would have taken. The reply follows in parts.
+//! A request is one message. Its receiver acknowledges it at once, however long the work will take, and the reply follows
+//! in parts. A request without an acknowledgement is repeated for as long as its node has a route and its asker has
+//! patience. The node may be busy, or the hosts on the way may be late by all the grace that they have asked for.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Poll;
@@ -13,7 +14,8 @@ use crate::{NodeId, Span, Time};
 /// The longest request, which is also the size of a reply's parts.
 pub const MAX_REQUEST: usize = 1000;
 pub const MAX_REPLY: usize = 32 * MAX_REQUEST;
-/// A request that is unacknowledged for this long beyond the round trip is sent once more, and then given up.
+/// A request that is unacknowledged for this long beyond the round trip is sent again. Each further try
+/// waits twice as long.
 const ACKNOWLEDGED_WITHIN: Span = Span::millis(700);
 /// The most requests that may wait for the daemon to take them.
 const MOST_REQUESTS: usize = 32;
@@ -28,10 +30,12 @@ pub struct ErrandId {
 
 #[derive(Clone)]
 struct Awaited {
-    /// The request, for as long as it may be sent again.
-    retry: Option<Vec<u8>>,
-    /// When the request counts as lost, unless it has been acknowledged.
-    lost_at: Time,
+    /// The request, until it is acknowledged.
+    unacknowledged: Option<Vec<u8>>,
+    started: Time,
+    /// When it was last sent, or a reply last came that its acknowledgement may be queuing behind.
+    quiet_since: Time,
+    wait: Span,
     /// When the asker stops waiting for the reply.
     ends: Time,
     next_part: u16,
@@ -43,6 +47,8 @@ struct Awaited {
 pub(crate) struct Errands {
     awaited: BTreeMap<ErrandId, Awaited>,
     pub requests: VecDeque<(ErrandId, Vec<u8>)>,
+    /// The latest requests that have no reply yet. If one of them comes again, the work is not done twice.
+    unanswered: VecDeque<ErrandId>,
     /// When the allowance will have made up for all the replies so far. Errands have an allowance of their
     /// own, as large as that for answers to a census.
     paid: Time,
@@ -51,11 +57,18 @@ pub(crate) struct Errands {
 }
 
 impl Errands {
-    pub fn start(&mut self, now: Time, id: ErrandId, request: Vec<u8>, round_trip: Span, patience: Span) {
+    pub fn start(&mut self, now: Time, id: ErrandId, request: Vec<u8>, patience: Span) {
         self.outbox.push((id, CensusBody::Request(request.clone())));
-        let (lost_at, ends) = (now + round_trip + ACKNOWLEDGED_WITHIN, now + patience);
-        let awaited =
-            Awaited { retry: Some(request), lost_at, ends, next_part: 1, reply: Vec::new(), whole: false };
+        let awaited = Awaited {
+            unacknowledged: Some(request),
+            started: now,
+            quiet_since: now,
+            wait: ACKNOWLEDGED_WITHIN,
+            ends: now + patience,
+            next_part: 1,
+            reply: Vec::new(),
+            whole: false,
+        };
         self.awaited.insert(id, awaited);
     }
 
@@ -64,14 +77,13 @@ impl Errands {
     pub fn poll(&mut self, now: Time, id: ErrandId, round_trip: Option<Span>) -> Poll<Option<Vec<u8>>> {
         let Some(awaited) = self.awaited.get_mut(&id) else { return Poll::Ready(None) };
         if let Some(round_trip) = round_trip.filter(|_| !awaited.whole && now < awaited.ends) {
-            if now < awaited.lost_at {
-                return Poll::Pending;
+            if let Some(request) = &awaited.unacknowledged
+                && now >= awaited.quiet_since + round_trip + awaited.wait
+            {
+                (awaited.quiet_since, awaited.wait) = (now, awaited.wait * 2);
+                self.outbox.push((id, CensusBody::Request(request.clone())));
             }
-            if let Some(request) = awaited.retry.take() {
-                awaited.lost_at = now + round_trip + ACKNOWLEDGED_WITHIN;
-                self.outbox.push((id, CensusBody::Request(request)));
-                return Poll::Pending;
-            }
+            return Poll::Pending;
         }
         Poll::Ready(self.awaited.remove(&id).filter(|it| it.whole).map(|it| it.reply))
     }
@@ -81,25 +93,33 @@ impl Errands {
     pub fn hear_request(&mut self, now: Time, id: ErrandId, request: Vec<u8>) -> bool {
         let taken = self.paid <= now + MOST_ALLOWANCE && self.requests.len() < MOST_REQUESTS;
         if taken {
-            self.requests.push_back((id, request));
+            if !self.unanswered.contains(&id) {
+                self.unanswered.truncate(MOST_REQUESTS - 1);
+                self.unanswered.push_front(id);
+                self.requests.push_back((id, request));
+            }
             self.send_part(now, id, 0, false, &[]);
         }
         taken
     }
 
     /// A reply counts only whole, and with its parts in order. Otherwise the errand fails with the last part.
-    pub fn hear_part(&mut self, id: ErrandId, part: u16, last: bool, bytes: &[u8]) {
+    pub fn hear_part(&mut self, now: Time, id: ErrandId, part: u16, last: bool, bytes: &[u8]) {
         let Some(awaited) = self.awaited.get_mut(&id).filter(|it| !it.whole) else { return };
-        awaited.lost_at = Time::NEVER;
+        awaited.unacknowledged = None;
         if part == awaited.next_part && awaited.reply.len() + bytes.len() <= MAX_REPLY {
             awaited.reply.extend_from_slice(bytes);
             (awaited.next_part, awaited.whole) = (part.saturating_add(1), last);
         } else if last {
             awaited.ends = Time(0);
         }
+        // Replies share queues. Repeating a request whose reply waits behind this one would only make those longer.
+        let started = awaited.started;
+        self.awaited.values_mut().filter(|it| it.started >= started).for_each(|it| it.quiet_since = now);
     }
 
     pub fn reply(&mut self, now: Time, id: ErrandId, reply: &[u8]) {
+        self.unanswered.retain(|&it| it != id);
         let count = reply.len().div_ceil(MAX_REQUEST).max(1);
         let mut parts = reply.chunks(MAX_REQUEST);
         for part in 1..=count {

@@ -129,7 +129,7 @@ impl CensusAgent {
                 self.send_errands(vector);
             }
             CensusBody::Reply { part, last, bytes } => {
-                self.errands.hear_part(ErrandId { node: from, ticket }, part, last, &bytes);
+                self.errands.hear_part(now, ErrandId { node: from, ticket }, part, last, &bytes);
             }
         }
     }

@@ -15,14 +15,14 @@ impl Router {
     /// If the request is longer than [`MAX_REQUEST`].
     pub fn start_errand(&mut self, now: Time, node: NodeId, request: Vec<u8>, patience: Span) -> ErrandId {
         assert!(request.len() <= MAX_REQUEST);
-        let (id, round_trip) = (ErrandId { node, ticket: self.rng.random() }, self.round_trip(node));
-        self.census.errands.start(now, id, request, round_trip.unwrap_or_default(), patience);
+        let id = ErrandId { node, ticket: self.rng.random() };
+        self.census.errands.start(now, id, request, patience);
         self.send_errands();
         id
     }
 
-    /// Polls for an errand's reply. The outcome is `None` if the node is unreachable, is being asked too
-    /// much, or has taken too long.
+    /// Polls for an errand's reply. The outcome is `None` if the node is unreachable, or if its whole reply
+    /// has not come in time.
     pub fn poll_errand(&mut self, now: Time, id: ErrandId) -> Poll<Option<Vec<u8>>> {
         let outcome = self.census.errands.poll(now, id, self.round_trip(id.node));
         self.send_errands();

@@ -1,4 +1,4 @@
-//! An errand brings another node's reply, is given up soon if there will be none, and cannot be turned into a flood.
+//! An errand brings another node's reply, is repeated ever more rarely while none comes, and cannot be turned into a flood.
 
 use std::task::Poll;
 
@@ -26,16 +26,29 @@ fn the_longest_request_and_reply_cross_a_chain_however_slow_the_work_is() {
 }
 
 #[test]
-fn a_node_that_takes_no_errands_is_asked_twice_and_soon_given_up() {
+fn a_node_that_takes_no_errands_is_asked_ever_more_rarely_until_the_askers_patience_ends() {
     let mut net = Net::settled(&CHAIN);
     let mut puppet = join(&mut net);
     let began = net.now;
-    let errand = net.nodes[0].router.start_errand(began, PUPPET, vec![1], Span::secs(60));
+    let errand = net.nodes[0].router.start_errand(began, PUPPET, vec![1], Span::secs(20));
     while net.nodes[0].router.poll_errand(net.now, errand).is_pending() {
         puppet.run(&mut net, 10);
     }
-    assert!(net.now - began < Span::secs(2));
-    assert_eq!(puppet.heard.iter().filter(|it| matches!(it, Message::Census(_))).count(), 2);
+    assert!((Span::secs(20)..Span::millis(20_100)).contains(&(net.now - began)));
+    assert_eq!(puppet.heard.iter().filter(|it| matches!(it, Message::Census(_))).count(), 5);
+}
+
+#[test]
+fn a_request_that_comes_again_before_its_reply_is_not_worked_on_twice() {
+    let mut net = Net::settled(&CHAIN);
+    let mut puppet = join(&mut net);
+    for _ in 0..3 {
+        let request =
+            Census { from: PUPPET, to: id(3), hops_left: 1, ticket: 7, body: CensusBody::Request(vec![]) };
+        puppet.say(&mut net, [Message::Census(request.into())]);
+        puppet.run(&mut net, 300);
+    }
+    assert_eq!(std::iter::from_fn(|| net.nodes[3].router.poll_request()).count(), 1);
 }
 
 #[test]

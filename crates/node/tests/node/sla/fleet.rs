@@ -135,3 +135,49 @@ fn two_hundred_tenants_are_all_counted_and_their_figures_cross_a_lossy_tunnel() 
         .zip(flows)
         .for_each(|(tenant, flow)| assert_as_seen(&network, &[flow], &row(&all, "fra", tenant).row));
 }
+
+#[test]
+fn all_nodes_are_heard_though_their_answers_share_one_long_tunnel() {
+    const LEAVES: usize = 50;
+    let tunnels = Vec::from_iter((1..LEAVES + 3).filter(|&it| it != 2).map(|it| (2, it)));
+    let mut network = Network::new(LEAVES + 2, &tunnels);
+    [(2, 3), (3, 2)].into_iter().for_each(|(from, to)| network.wire(from, to).delay = Span::millis(80));
+    network.start_all();
+    // Each node has a row for each of many classes, under names that do not compress.
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    for node in 1..=LEAVES + 2 {
+        let time = jiff::Timestamp::from_second(1_800_001_000).unwrap();
+        let row = |_| {
+            let figures = neap_history::sla::Figures { packets: 1, ..<_>::default() };
+            (time, "lon".into(), format!("{:x}", rng.random::<u128>()), figures)
+        };
+        network[node].sla.note(neap_history::sla::Update {
+            time,
+            figures: (0..500).map(row).collect(),
+            ..<_>::default()
+        });
+    }
+    network.run_for(Span::secs(5));
+    let all = report(&mut network, None);
+    assert_eq!((all.rows.len(), all.why_unheard), (500 * (LEAVES + 2), [].into()));
+}
+
+#[test]
+fn a_question_outlasts_the_stalls_of_the_hosts_on_its_way() {
+    let mut network = Network::running(14, &Vec::from_iter((1..14).map(|it| (it, it + 1))));
+    // Each host stands still for 150 ms and runs for 10, and its neighbours run half way through that.
+    let stall = |network: &mut Network, round: usize| {
+        (2..=14).for_each(|node| network[node].is_stalled = !(8 * node + round).is_multiple_of(16));
+        network.run_for(Span::millis(10));
+    };
+    (0..1000).for_each(|round| stall(&mut network, round));
+    let (began, errand) = (network.now, neap_api::control::errand::Errand::Known);
+    let job =
+        network.spawn(1, |daemon| neap_api::control::ask_node::<Vec<u16>>(daemon, Some(14), errand).is_ok());
+    let is_answered = (0..).find_map(|round| {
+        stall(&mut network, round);
+        job.try_recv().ok()
+    });
+    assert_eq!(is_answered, Some(true));
+    assert!(network.now - began > Span::millis(1500), "it took only {:?}", network.now - began);
+}
