@@ -344,6 +344,9 @@ pub struct Peer {
     /// The same, or while the tunnel is down, the node that was last there.
     #[serde(default)]
     pub last_neighbour_name: Option<String>,
+    /// The node that the directory has at the far end of a tunnel that is down.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listed_neighbour_name: Option<String>,
     pub up_for_s: Option<f64>,
     /// The nodes that it is the next hop to, and this node's detours that start on it.
     #[serde(default)]

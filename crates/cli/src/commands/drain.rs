@@ -1,6 +1,6 @@
 //! `neap drain` and `neap undrain`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -37,6 +37,10 @@ struct Target<'a> {
     daemon: &'a dyn Daemon,
     /// The names that the daemon is given for the tunnels. The node has none.
     names: Vec<String>,
+    /// The name that was given is a site's.
+    is_site: bool,
+    /// The tunnels that may lead to that site too, as it is not known where their far ends are.
+    unplaced: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -122,6 +126,7 @@ fn carry_out(
     let forecast = (!force).then(|| survey::drain(daemon, &target.names, check)).transpose()?;
     let Forecast { moved_mbit, check: mut found, unproven, is_rehearsed, watch, shared } =
         forecast.unwrap_or_default();
+    found.doubts.extend(target.doubt().filter(|_| !force));
     report.obstacles.clone_from(&found.hazards);
     report.doubts = [&found.doubts[..], &unproven].concat();
     report.moved_mbit = (!force).then_some(moved_mbit);
@@ -225,7 +230,10 @@ fn await_connections(target: &Target<'_>, wait: Duration, passage: &mut Passage<
 }
 
 fn neighbour(peer: &Peer) -> Option<&str> {
-    peer.neighbour_name.as_deref().or(peer.last_neighbour_name.as_deref())
+    peer.neighbour_name
+        .as_deref()
+        .or(peer.listed_neighbour_name.as_deref())
+        .or(peer.last_neighbour_name.as_deref())
 }
 
 fn key(peer: &Peer) -> Option<&str> {
@@ -242,20 +250,29 @@ impl<'a> Target<'a> {
         let (count, given) = (target.names.len(), subject.peer.as_deref().unwrap_or_default().trim());
         let name = Plain(given);
         match target.names.first() {
-            Some(first) if first != given => warn(format!(
+            Some(_) if target.is_site => warn(format!(
                 "`{name}` stands for this node's tunnels to that site: {}. Other nodes' tunnels there stay as they are",
                 Plain(&list(&target.names))
             )),
-            Some(_) if count > 1 => warn(format!(
+            Some(first) if count > 1 && first == given => warn(format!(
                 "`{name}` stands for all {count} tunnels to that node; with --only it is the one of that name"
             )),
             _ => {}
         }
+        target.doubt().into_iter().for_each(warn);
         Ok(target)
     }
 
+    fn doubt(&self) -> Option<String> {
+        let names = Some(&self.unplaced).filter(|it| !it.is_empty())?;
+        Some(format!(
+            "these tunnels are left as they are, though they may lead to that site too: {}",
+            Plain(&list(names))
+        ))
+    }
+
     fn named(daemon: &'a dyn Daemon, subject: &Subject) -> anyhow::Result<Self> {
-        let mut target = Self { daemon, names: Vec::new() };
+        let mut target = Self { daemon, names: Vec::new(), is_site: false, unplaced: Vec::new() };
         if let Some(name) = &subject.peer {
             target.add_tunnels(name.trim(), subject.only)?;
         }
@@ -269,8 +286,12 @@ impl<'a> Target<'a> {
         let peers: Vec<Peer> = self.ask(&Request::Peers)?;
         let Some(named) = peers.iter().find(|it| it.interface == name) else {
             ensure!(!only, "there is no peer `{}`; see `neap peers`", Plain(name));
-            if peers.iter().all(|it| neighbour(it) != Some(name)) {
+            let to_node = Vec::from_iter(peers.iter().filter(|it| neighbour(it) == Some(name)));
+            if to_node.is_empty() {
                 self.take_for_a_site(name, &peers);
+            } else if to_node.iter().any(|it| it.last_neighbour_name.as_deref() != Some(name)) {
+                // The daemon knows a tunnel by its neighbour's name only once it has been up.
+                self.names = to_node.iter().map(|it| it.interface.clone()).collect();
             }
             return Ok(());
         };
@@ -295,15 +316,16 @@ impl<'a> Target<'a> {
 
     /// Puts the tunnels to the site of that name in its place, if there are any.
     fn take_for_a_site(&mut self, name: &str, peers: &[Peer]) {
-        let is_there = |node: &&str| {
-            let site = self.ask::<String>(&Request::Site { destination: (*node).into() });
-            site.is_ok_and(|it| it.eq_ignore_ascii_case(name))
+        let site = |node: &str| self.ask::<String>(&Request::Site { destination: node.into() }).ok();
+        let nodes = BTreeSet::from_iter(peers.iter().filter_map(neighbour));
+        let sites = BTreeMap::from_iter(nodes.into_iter().filter_map(|it| Some((it, site(it)?))));
+        let tunnels = |is_there: Option<bool>| {
+            let place = |peer| Some(sites.get(neighbour(peer)?)?.eq_ignore_ascii_case(name));
+            Vec::from_iter(peers.iter().filter(|it| place(it) == is_there).map(|it| it.interface.clone()))
         };
-        let mut nodes = BTreeSet::from_iter(peers.iter().filter_map(neighbour));
-        nodes.retain(is_there);
-        if !nodes.is_empty() {
-            let to_site = peers.iter().filter(|it| neighbour(it).is_some_and(|it| nodes.contains(it)));
-            self.names = to_site.map(|it| it.interface.clone()).collect();
+        let names = tunnels(Some(true));
+        if !names.is_empty() {
+            (self.names, self.is_site, self.unplaced) = (names, true, tunnels(None));
         }
     }
 

@@ -1,6 +1,6 @@
 //! The answers that need no other node.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
@@ -206,7 +206,24 @@ impl View<'_> {
             let detours = table.detours(node).into_iter().flat_map(|it| &it.paths);
             detours.filter_map(|path| path.1.first()).for_each(|link| uses[link.index()].1 += 1);
         }
-        self.peers.iter().map(|(link, _)| self.peer(now, link, uses[link.index()])).collect()
+        let mut peers =
+            Vec::from_iter(self.peers.iter().map(|(link, _)| self.peer(now, link, uses[link.index()])));
+        if let Some(policy) =
+            self.cx.config.policy.as_ref().filter(|_| peers.iter().any(|it| it.neighbour_id.is_none()))
+        {
+            let listed = BTreeMap::from_iter(
+                policy.legs(|it| it == self.cx.config.id).map(|it| (it.peer.name, it.to)),
+            );
+            for ((_, peer), told) in
+                self.peers.iter().zip(&mut peers).filter(|it| it.1.neighbour_id.is_none())
+            {
+                let by_key =
+                    || peer.kind.keys().iter().find_map(|it| policy.directory.as_ref()?.node_with_key(it));
+                let node = listed.get(&peer.name).copied().or_else(by_key);
+                told.listed_neighbour_name = node.and_then(|it| Some(policy.nodes.get(&it)?.name.clone()));
+            }
+        }
+        peers
     }
 
     fn peer(&self, now: Time, link: LinkId, (routes, detours): (usize, usize)) -> Peer {
@@ -224,6 +241,7 @@ impl View<'_> {
             neighbour_id: view.neighbour.map(|node| node.0),
             neighbour_name: view.neighbour.and_then(|node| Some(self.cx.router.record(node)?.name.clone())),
             last_neighbour_name: self.peers.last_neighbour_name(&self.cx.router, link).map(str::to_owned),
+            listed_neighbour_name: None,
             up_for_s: view.up_for.map(|age| age.as_secs()),
             routes,
             detours,

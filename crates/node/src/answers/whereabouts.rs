@@ -19,7 +19,15 @@ impl View<'_> {
     /// The site that the text names, or that of the node or address which it names.
     pub(super) fn site(&self, text: &str) -> Result<String, String> {
         let of_node = || self.find(text).map(|(node, _)| self.sla.far_ends.site(self.cx, node));
-        self.site_called(text).map_or_else(of_node, Ok)
+        self.site_called(text).or_else(|| self.listed_site(text)).map_or_else(of_node, Ok)
+    }
+
+    /// The site that the directory gives the node of this name or id, which this run need never have heard of.
+    fn listed_site(&self, text: &str) -> Option<String> {
+        let policy = self.cx.config.policy.as_ref()?;
+        let (id, node) = policy.nodes.iter().find(|(id, it)| it.name == text || text.parse() == Ok(id.0))?;
+        let site = &policy.directory.as_ref()?.places.get(id)?.site;
+        Some(if site.is_empty() { &node.name } else { site }.clone())
     }
 
     /// It also knows the nodes that this run has not heard of, and former names, sites and networks.

@@ -179,6 +179,18 @@ fn a_site_stands_for_all_the_tunnels_to_it() {
 }
 
 #[test]
+fn a_sites_drain_is_unknown_while_a_tunnel_may_lead_there_and_no_directory_says() {
+    let mut network = Network::new(4, &[(1, 2), (1, 3), (1, 4), (2, 4), (3, 4)]);
+    [2, 3].into_iter().for_each(|node| network.configure(node, "site = 'lon'"));
+    [1, 2, 4].into_iter().for_each(|node| network.start(node));
+    network.run_for(neap_core::Span::secs(10));
+    network.refused(1, "drain lon", "may lead to that site too: to3");
+    assert_eq!(drained_tunnels(&network), [""; 0]);
+    network.neap(1, "drain lon --force");
+    assert_eq!(drained_tunnels(&network), ["to2"]);
+}
+
+#[test]
 fn the_map_has_each_nodes_version() {
     let mut network = Network::running(3, &[(1, 2), (2, 3)]);
     let job = network.spawn(1, |daemon| neap_cli::map::questions::census(daemon, false).unwrap());

@@ -135,6 +135,25 @@ fn a_new_fleet_comes_up_by_one_apply_on_any_node_however_often_its_policy_was_wr
 }
 
 #[test]
+fn a_sites_drain_covers_the_tunnels_to_nodes_that_this_run_has_never_heard() {
+    for loses_its_state in [false, true] {
+        let mut fleet = Fleet::on_hosts(4, 4, &[(1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)]);
+        fleet.inventory += "[[site]]\nname = 'lon'\n";
+        [3, 4].into_iter().for_each(|node| fleet.set(node, "site = 'lon'"));
+        fleet.start_up(4);
+        [4, 1].into_iter().for_each(|node| fleet.network.stop(node));
+        if loses_its_state {
+            fleet.network[1].disk.file = None;
+        }
+        fleet.network.start(1);
+        fleet.network.run_for(Span::secs(10));
+        fleet.network.neap(1, "drain lon");
+        let drained = fleet.network.peers(1).into_iter().filter(|it| it.drained_here).map(|it| it.interface);
+        assert_eq!(Vec::from_iter(drained), ["node3", "node4"]);
+    }
+}
+
+#[test]
 fn a_fleets_first_nodes_meet_before_its_first_policy_and_their_files_last_until_a_peer_is_revoked() {
     let mut fleet = Fleet::on_hosts(4, 4, &CHAIN);
     fleet.write();
