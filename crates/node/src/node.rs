@@ -572,6 +572,7 @@ impl Node {
             self.published_version = version;
             let awaited = awaited.unwrap_or_else(|| old.awaited.clone());
             let mut table = cx.router.table().clone();
+            awaited.paused.iter().for_each(|&link| table.close_to_waypoints(link));
             awaited.back.iter().for_each(|&link| table.lead_to_neighbour(link));
             // The daemon that comes back has none of our sessions. One that is only drained keeps them through a cut.
             let is_away = |&&node: &&NodeId| {

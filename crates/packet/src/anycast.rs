@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 /// A node that is lost keeps its connections for this long. That covers a daemon that is down for 3 s and then finds its
 /// neighbours, and still moves the connections of a dead node well within the 10 s of repair.
-pub(crate) const GRACE: Span = Span::secs(5);
+pub const GRACE: Span = Span::secs(5);
 
 /// How long a silent connection is remembered if it is open TCP.
 pub(crate) const REMEMBER_OPEN: Span = Span::secs(24 * 3600);

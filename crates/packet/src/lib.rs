@@ -46,6 +46,7 @@ mod tenant;
 mod traffic;
 mod view;
 
+pub use anycast::GRACE as ANYCAST_GRACE;
 pub use class::{Class, ClassId, ClassTotal, Classes, Contradiction, LARGEST_VNI, Match, first_hidden};
 pub use directory::{
     AWAIT, Change, Choice, Conflict, ConflictKind, Directory, Guards, LINGER, RESTARTING, Recollection,

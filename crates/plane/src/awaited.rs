@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use neap_core::{LinkId, NodeId, Port, Span, Table, Time};
-use neap_packet::{STALE_AFTER, ShortTag};
+use neap_header::Rule;
+use neap_packet::{DataPacket, STALE_AFTER, ShortTag};
 
 /// How long packets wait for a node that is restarting. Its keeper waits 3.5 s, and then the routes must come back.
 pub const RESTART_WAIT: Span = Span::secs(4);
@@ -28,6 +29,8 @@ pub struct Awaited {
     pub held: BTreeSet<NodeId>,
     /// Some node is restarting, or has just done so. A path that a rule allows may come back later than the first route.
     pub paths: bool,
+    /// The links whose neighbours have asked for a pause. Paths that are not the vector's must keep off them too.
+    pub paused: BTreeSet<LinkId>,
     /// The links on which such a node has just begun a new epoch, if they were a good way to it.
     pub back: BTreeSet<LinkId>,
     /// The epochs that awaited neighbours have just ended, each with its port and the time of its end here.
@@ -44,6 +47,11 @@ impl Awaited {
     pub(crate) fn sender_before_goodbye(&self, link: LinkId, tag: ShortTag, at: Time) -> Option<NodeId> {
         let &(port, end) = self.ended.get(&link)?;
         (tag == port.inbound.into() && at <= end).then_some(port.neighbour)
+    }
+
+    /// Whether a packet that must keep to its path has a node that is awaited on it, this one or the next.
+    pub(crate) fn holds_up(&self, packet: &DataPacket<'_>) -> bool {
+        packet.header.rule != Rule::AnyPath && (self.own || self.nodes.contains(&packet.next_node()))
     }
 
     /// How long a packet may wait for this node. A daemon that has just started may not know whose an address is.

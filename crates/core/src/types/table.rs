@@ -320,6 +320,11 @@ impl Table {
         }
     }
 
+    /// In a snapshot, lets no waypoint lead onto the link.
+    pub fn close_to_waypoints(&mut self, link: LinkId) {
+        self.unheard.push(link);
+    }
+
     /// The detours to `dest`, which apply only to packets that enter the overlay at this node. Without any,
     /// all flows follow the vector.
     pub fn detours(&self, dest: NodeId) -> Option<&Detours> {

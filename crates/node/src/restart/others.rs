@@ -314,6 +314,7 @@ impl Restarts {
             self.paths_awaited_until = now + RESTART_WAIT;
         }
         awaited.paths = now < self.paths_awaited_until;
+        awaited.paused = paused;
         awaited.back = back;
         awaited.earlier = self.tables.iter().map(|it| it.1.clone()).collect();
         awaited.ended = self.ended.clone();

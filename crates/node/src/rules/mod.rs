@@ -128,7 +128,7 @@ impl Rules {
             self.grant(cx, now, wish);
         }
         self.tell_core(cx, now);
-        if self.substitutes.review(cx, now, (directory, restarts), &mut self.book.substitutes) {
+        if self.substitutes.review(cx, now, (directory, restarts), &mut self.book) {
             self.is_published = false;
         }
         (!std::mem::replace(&mut self.is_published, true)).then(|| Arc::new(self.book.clone()))

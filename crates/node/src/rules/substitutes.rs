@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
 use neap_core::{Metric, NodeId, RuleId, Span, Steering, Table, Time};
-use neap_packet::{Allowed, Choice, Directory, RESTARTING, Substitute};
+use neap_packet::{ANYCAST_GRACE, Allowed, Choice, Directory, RESTARTING, Rulebook, Substitute};
 
 use crate::context::Context;
 use crate::restart::Restarts;
@@ -81,7 +81,7 @@ impl Substitutes {
         cx: &mut Context,
         now: Time,
         (directory, restarts): (&Directory, &Restarts),
-        published: &mut BTreeMap<(RuleId, IpNet), Substitute>,
+        Rulebook { substitutes: published, cut_off, .. }: &mut Rulebook,
     ) -> bool {
         let is_due = now >= self.next_review;
         if std::mem::replace(&mut self.reviewed, cx.router.table_version()) == self.reviewed && !is_due {
@@ -113,6 +113,16 @@ impl Substitutes {
             has_changed |= published.get(&(rule, prefix)).is_none_or(|it| it.node != node);
             published.entry((rule, prefix)).or_default().node = node;
         }
+        // The wait for a node begins as the rule loses its last path there, and ends only when the rule has one again.
+        let table = cx.router.table();
+        let wait = |&(node, rule): &(NodeId, RuleId)| {
+            let (allowed, since_before) = (Allowed { table, rule }, cut_off.get(&(rule, node)).copied());
+            let until = since_before.or(allowed.bars(node).then_some(now + ANYCAST_GRACE))?;
+            let is_cut_off = allowed.admits(node) && !table.steering(node, rule).sends();
+            is_cut_off.then_some(((rule, node), until))
+        };
+        let waits = BTreeMap::from_iter(distances.keys().filter_map(wait));
+        has_changed |= std::mem::replace(cut_off, waits) != *cut_off;
         if is_due {
             self.next_review = now + REVIEW_EVERY;
             // The core would forget what it has found out about these, and each would then seem near again.

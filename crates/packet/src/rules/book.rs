@@ -10,6 +10,7 @@ use neap_core::{Metered, NodeId, Rule, RuleId, Steering, Table, Time};
 
 use crate::anycast::Anycast;
 use crate::tenant::Region;
+use crate::view::View;
 
 /// All that a packet's class and tenants say about its paths.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,13 +52,19 @@ impl Substitute {
 pub struct Rulebook {
     pub ids: BTreeMap<Terms, RuleId>,
     pub substitutes: BTreeMap<(RuleId, IpNet), Substitute>,
+    /// The nodes of shared prefixes to which a rule allows no path at present, and until when they keep its connections.
+    pub cut_off: BTreeMap<(RuleId, NodeId), Time>,
     /// The node has yet to get its first policy, so any packet of the host's may have a rule that it does not know.
     pub awaits_policy: bool,
 }
 
 impl Rulebook {
-    pub const EMPTY: &Self =
-        &Self { ids: BTreeMap::new(), substitutes: BTreeMap::new(), awaits_policy: false };
+    pub const EMPTY: &Self = &Self {
+        ids: BTreeMap::new(),
+        substitutes: BTreeMap::new(),
+        cut_off: BTreeMap::new(),
+        awaits_policy: false,
+    };
 
     #[inline]
     pub fn id(&self, terms: Terms) -> Option<RuleId> {
@@ -89,13 +96,27 @@ impl Allowed<'_> {
             && self.table.rule(self.rule).is_none_or(Rule::is_bound)
             && (self.table.next_hop(node).is_some() || !self.admits(node) || !self.admits(self.table.me()))
     }
+}
 
-    /// Whether the node keeps its connections to an anycast address, as far as they have this rule.
+/// Says which nodes keep their connections to an anycast address, as far as those have one rule.
+#[derive(Clone, Copy)]
+pub(crate) struct Keeping<'a> {
+    pub view: View<'a>,
+    pub rule: RuleId,
+}
+
+impl Keeping<'_> {
+    /// A node that has lost its allowed paths is waited for like one that has lost its route, whatever other paths it has.
+    fn is_given_up(self, now: Time, node: NodeId) -> bool {
+        Allowed { table: self.view.table, rule: self.rule }.bars(node)
+            && self.view.rules.cut_off.get(&(self.rule, node)).is_none_or(|&until| now >= until)
+    }
+
     pub(crate) fn keeps(self, now: Time, anycast: &Anycast, node: NodeId) -> bool {
-        anycast.keeps(now, node) && !self.bars(node)
+        anycast.keeps(now, node) && !self.is_given_up(now, node)
     }
 
     pub(crate) fn keepers(self, now: Time, anycast: &Anycast) -> impl Iterator<Item = NodeId> {
-        anycast.keepers(now).filter(move |&node| !self.bars(node))
+        anycast.keepers(now).filter(move |&node| !self.is_given_up(now, node))
     }
 }

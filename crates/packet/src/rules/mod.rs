@@ -8,6 +8,7 @@ mod book;
 mod totals;
 mod wishes;
 
+pub(crate) use self::book::Keeping;
 pub use self::book::{Allowed, Rulebook, Substitute, Terms};
 pub(crate) use self::totals::RuleTally;
 pub use self::totals::{Dropping, RuleTotal, RuleTotals};

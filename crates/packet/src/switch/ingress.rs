@@ -11,7 +11,7 @@ use crate::header::{Header, Slots};
 use crate::ip::IpPacket;
 use crate::options::{Options, Stamp};
 use crate::outgoing::{Outgoing, Output};
-use crate::rules::Allowed;
+use crate::rules::{Allowed, Keeping};
 use crate::view::View;
 use crate::{icmp, mss};
 
@@ -173,8 +173,9 @@ impl Switch {
                 if anycast.is_some_and(|it| it.is_undecided && !self.recorder.is_running(now, it, packet)) {
                     return Err(Fate::NoRoute);
                 }
-                let found = anycast
-                    .map_or(Some(node), |it| self.recorder.anycast_node(now, (it, node), allowed, packet));
+                let found = anycast.map_or(Some(node), |it| {
+                    self.recorder.anycast_node(now, (it, node), Keeping { view, rule }, packet)
+                });
                 found.ok_or(Fate::NoRoute)?
             }
             server => server.node,

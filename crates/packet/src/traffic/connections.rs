@@ -26,7 +26,7 @@ use super::mirror::{Mirror, Place, Record};
 use crate::anycast::{Anycast, REMEMBER_OPEN};
 use crate::ip::{FIN, IpPacket, RST, SYN};
 use crate::prefix_table::PrefixTable;
-use crate::rules::Allowed;
+use crate::rules::Keeping;
 use crate::view::View;
 
 /// A drain asks about connections far more often than this.
@@ -256,13 +256,13 @@ impl Connections {
         now: Time,
         (key, packet): (u64, &IpPacket<'_>),
         (anycast, best): (&Anycast, NodeId),
-        allowed: Allowed<'_>,
+        keeping: Keeping<'_>,
         was_running: impl Fn() -> bool,
     ) -> Option<NodeId> {
         if queries::is_dns_query(packet) {
             return Some(best);
         }
-        let or_best = |node| if allowed.keeps(now, anycast, node) { node } else { best };
+        let or_best = |node| if keeping.keeps(now, anycast, node) { node } else { best };
         let (entries, flags) = (self.entries.pin(), packet.tcp_flags());
         let is_syn = flags.is_some_and(|flags| flags & SYN != 0);
         let known = entries.get(&key);
@@ -279,7 +279,7 @@ impl Connections {
                     }
                     None => (best, UNASKED),
                 };
-                let has_choice = allowed.keepers(now, anycast).any(|it| it != node);
+                let has_choice = keeping.keepers(now, anycast).any(|it| it != node);
                 self.begin(
                     now.max(anycast.since),
                     (key, packet),
@@ -294,7 +294,7 @@ impl Connections {
         let node = (!connection.is_waiting()).then(|| connection.node());
         let certainty = &connection.certainty;
         if certainty.load(Relaxed) == UNASKED
-            && self.inquiries.open(now, key, (connection.address, allowed.rule), node)
+            && self.inquiries.open(now, key, (connection.address, keeping.rule), node)
         {
             _ = certainty.compare_exchange(UNASKED, ASKED, Relaxed, Relaxed);
         }

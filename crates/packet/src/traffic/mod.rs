@@ -50,7 +50,7 @@ use crate::icmp;
 use crate::ip::{FIN, IpPacket, RST, SYN, Turned};
 use crate::prefix_table::PrefixTable;
 use crate::protection::Sessions;
-use crate::rules::{Allowed, Dropping, RuleTally, RuleTotals, Terms, Wish, Wishes};
+use crate::rules::{Dropping, Keeping, RuleTally, RuleTotals, Terms, Wish, Wishes};
 use crate::streams::{Counter, Ends};
 use crate::tenant::{Checker, Tenancy, Tenants};
 use crate::view::View;
@@ -468,7 +468,7 @@ impl Recorder {
         &self,
         now: Time,
         (anycast, best): (&Anycast, NodeId),
-        allowed: Allowed<'_>,
+        keeping: Keeping<'_>,
         packet: &IpPacket<'_>,
     ) -> Option<NodeId> {
         let Traffic { connections, flows, fragments, .. } = &*self.traffic;
@@ -477,10 +477,10 @@ impl Recorder {
             // An error goes to the node whose packet it is about, or that node would never learn a path's MTU.
             let node =
                 icmp::turn_quote(packet, &mut Turned::default()).and_then(|it| connections.peek(key(&it)));
-            return Some(node.filter(|&node| allowed.keeps(now, anycast, node)).unwrap_or(best));
+            return Some(node.filter(|&node| keeping.keeps(now, anycast, node)).unwrap_or(best));
         }
         let was_running = || flows.contains((anycast.first, flow_of(fragments, &Dissection::of(packet))));
-        connections.node_of(now, (key(packet), packet), (anycast, best), allowed, was_running)
+        connections.node_of(now, (key(packet), packet), (anycast, best), keeping, was_running)
     }
 
     /// Keeps a packet for which no node was found, if it is the first of a connection that is being asked about.

@@ -148,8 +148,9 @@ impl Filler<'_> {
             return Fate::NoRoute;
         }
         switch.set_times(self.now, self.now);
-        let dest = packet.header.dest;
+        let (dest, is_held_up) = (packet.header.dest, self.snapshot.awaited.holds_up(&packet));
         match switch.transit(at, self.snapshot.view(), sender, packet, self) {
+            Fate::Disallowed | Fate::NoTransit if is_held_up => Fate::Pending,
             Fate::Disallowed if self.snapshot.awaited.nodes.contains(&dest) => Fate::Pending,
             fate => fate,
         }

@@ -8,12 +8,12 @@ use std::net::IpAddr;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use neap_core::{NodeId, RuleId, Span, Table, Time};
+use neap_core::{NodeId, RuleId, Span, Time};
 use parking_lot::Mutex;
 
 use crate::anycast::Anycast;
 use crate::queue::STALE_AFTER;
-use crate::rules::Allowed;
+use crate::rules::Keeping;
 use crate::traffic::FORGET_AFTER;
 use crate::view::View;
 
@@ -64,12 +64,12 @@ pub(crate) struct Finding {
 }
 
 impl Inquiry {
-    fn keepers(&self, now: Time, table: &Table, anycast: &Anycast) -> impl Iterator<Item = NodeId> {
-        Allowed { table, rule: self.rule }.keepers(now, anycast)
+    fn keepers(&self, now: Time, view: View<'_>, anycast: &Anycast) -> impl Iterator<Item = NodeId> {
+        Keeping { view, rule: self.rule }.keepers(now, anycast)
     }
 
-    fn unanswered(&self, now: Time, table: &Table, anycast: &Anycast) -> impl Iterator<Item = NodeId> {
-        self.keepers(now, table, anycast).filter(|node| !self.answers.contains_key(node))
+    fn unanswered(&self, now: Time, view: View<'_>, anycast: &Anycast) -> impl Iterator<Item = NodeId> {
+        self.keepers(now, view, anycast).filter(|node| !self.answers.contains_key(node))
     }
 
     /// The node that has seen the connection last. An earlier one may have lost it in a failure.
@@ -83,19 +83,19 @@ impl Inquiry {
 
     /// A running connection can be at only one node. For an idle one every node is heard, and one that is restarting is
     /// awaited for as long as it keeps its connections.
-    fn is_over(&self, now: Time, table: &Table, anycast: &Anycast) -> bool {
+    fn is_over(&self, now: Time, view: View<'_>, anycast: &Anycast) -> bool {
         let is_awaited = |node| now - self.began < STALE_AFTER || anycast.awaits(node);
         self.claim().is_some_and(|(silence, _)| silence < FORGET_AFTER)
-            || !self.unanswered(now, table, anycast).any(is_awaited)
+            || !self.unanswered(now, view, anycast).any(is_awaited)
     }
 
     /// A TCP connection that nobody claims may still be at a node that has not denied it.
-    fn likeliest(&self, now: Time, table: &Table, anycast: &Anycast) -> Option<NodeId> {
+    fn likeliest(&self, now: Time, view: View<'_>, anycast: &Anycast) -> Option<NodeId> {
         let rank = |node| match self.answers.get(&node) {
             Some(Answer::Lacks) => None,
             answer => Some((answer.is_none(), node != anycast.former, node != anycast.chosen, node)),
         };
-        let undenied = || self.keepers(now, table, anycast).filter_map(rank).min().map(|(.., node)| node);
+        let undenied = || self.keepers(now, view, anycast).filter_map(rank).min().map(|(.., node)| node);
         self.claim().map(|(_, node)| node).or_else(|| undenied().filter(|_| self.guess.is_none()))
     }
 }
@@ -156,22 +156,22 @@ impl Inquiries {
     }
 
     /// Gives the questions that are due, and the inquiries that have ended.
-    pub fn advance(&self, now: Time, View { table, prefixes, .. }: View<'_>) -> (Questions, Vec<Finding>) {
+    pub fn advance(&self, now: Time, view: View<'_>) -> (Questions, Vec<Finding>) {
         if now < self.due() {
             return Default::default();
         }
         let (mut open, mut due) = (self.open.lock(), Time::NEVER);
         let (mut questions, mut findings) = (Questions::new(), Vec::new());
         open.retain(|&key, inquiry| {
-            let anycast = prefixes.anycast(inquiry.address);
-            let Some(anycast) = anycast.filter(|it| !inquiry.is_over(now, table, it)) else {
-                let node = anycast.and_then(|it| inquiry.likeliest(now, table, it));
+            let anycast = view.prefixes.anycast(inquiry.address);
+            let Some(anycast) = anycast.filter(|it| !inquiry.is_over(now, view, it)) else {
+                let node = anycast.and_then(|it| inquiry.likeliest(now, view, it));
                 findings.push(Finding { key, node, held: inquiry.held.take() });
                 return false;
             };
             if now >= inquiry.ask_at {
                 inquiry.ask_at = now + ASK_AGAIN;
-                for node in inquiry.unanswered(now, table, anycast) {
+                for node in inquiry.unanswered(now, view, anycast) {
                     let question = Question { key, is_guessed: inquiry.guess == Some(node) };
                     questions.entry((node, inquiry.address, inquiry.rule)).or_default().push(question);
                 }

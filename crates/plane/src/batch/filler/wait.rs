@@ -128,8 +128,10 @@ impl Filler<'_> {
     #[cold]
     pub(super) fn awaits_destination(&self, datagram: &mut [u8]) -> bool {
         let Snapshot { awaited, table, .. } = &**self.snapshot;
-        let dest = DataPacket::parse(datagram).map(|packet| packet.header.dest);
-        dest.is_ok_and(|dest| if dest == table.me() { awaited.own } else { awaited.nodes.contains(&dest) })
+        DataPacket::parse(datagram).is_ok_and(|packet| match packet.header.dest {
+            dest if dest == table.me() => awaited.own,
+            dest => awaited.nodes.contains(&dest) || awaited.holds_up(&packet),
+        })
     }
 
     /// Sends a datagram whose next hop is on its trail by the one before, if that link is still in the same epoch.
@@ -213,6 +215,7 @@ impl Filler<'_> {
         let patience = match fate {
             Fate::NoKey => RESTART_WAIT,
             Fate::Pending if source == Source::Host => RESTART_WAIT,
+            Fate::Pending if DataPacket::parse(bytes).is_ok_and(|it| awaited.holds_up(&it)) => RESTART_WAIT,
             _ => awaited.patience(self.now, source == Source::Host || has_arrived, dest),
         };
         let until = self.now + patience;

@@ -383,6 +383,57 @@ fn restarts_at_either_end_lose_no_bound_packet() {
     it.run_for(Span::secs(1));
 }
 
+/// From 1 to 3 the way by 5 is outside `eu`, and the one by 2 is all that is left. Node 4 is further from both.
+const STANDBY: [(usize, usize, u64); 5] = [(1, 2, 4), (2, 3, 4), (1, 4, 25), (1, 5, 7), (3, 5, 7)];
+
+#[test]
+fn an_anycast_connection_waits_for_its_allowed_path_as_it_would_for_a_route() {
+    let faults: [fn(&mut Ruled); 3] = [
+        |it| it.fleet.network.restart(2),
+        |it| {
+            it.fleet.network.crash(3);
+            it.run_for(Span::secs(1));
+            it.fleet.network.start(3);
+        },
+        |it| {
+            it.cut((1, 2));
+            it.run_for(Span::secs(1));
+            it.wires.borrow_mut().cut.clear();
+        },
+    ];
+    for (number, fault) in faults.into_iter().enumerate() {
+        let mut it = Ruled::new(&STANDBY, false);
+        it.networks = [3, 4].map(|node| (node, "10.1.50.1/32")).into();
+        let mut it = it.start(&Places { metered: [].into(), ..ways() });
+        let stream = it.stream(Kind::Acme, 1, 3);
+        it.fleet.network[stream].address = "10.1.50.1".parse().unwrap();
+        it.run_for(Span::secs(12));
+        fault(&mut it);
+        it.run_for(Span::secs(10));
+        assert_eq!(it.delivered(stream), 1.0, "after fault {number}");
+        assert!(it.fleet.network[stream].arrived.values().all(|it| it.node == 3), "after fault {number}");
+
+        it.cut((2, 3));
+        it.fleet.network[stream].to = 4;
+        it.run_for(Span::secs(8));
+        assert_eq!(it.delivered(stream), 1.0);
+    }
+}
+
+#[test]
+fn the_restart_of_the_only_relay_that_a_rule_allows_loses_no_packet() {
+    for (kind, metered) in [(Kind::Acme, vec![]), (Kind::Backup, vec![(3, 5)])] {
+        let mut it =
+            Ruled::new(&STANDBY, false).start(&Places { metered: metered.into_iter().collect(), ..ways() });
+        let streams = [(4, 3), (3, 4), (1, 3)].map(|(from, to)| it.stream(kind, from, to));
+        for _ in 0..3 {
+            it.run_for(Span::secs(12));
+            it.fleet.network.restart(2);
+            assert_eq!(it.fleet.network.lost(&streams), 0, "{kind:?}: {}", it.fleet.network.losses(&streams));
+        }
+    }
+}
+
 #[test]
 fn packets_that_wait_for_an_allowed_path_hold_up_no_others_between_their_hosts() {
     let mut it = Ruled::new(&WAYS, false).start(&Places { metered: [(1, 2), (2, 3)].into(), ..ways() });
