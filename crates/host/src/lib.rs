@@ -8,7 +8,7 @@
 //! |---|---|
 //! | the order of writes | `reconciler` |
 //! | what the kernel is given | `routes`, `fence`, `backing`, `seal`, `hairpin`, `steering`, `rules`, `exit`, `bypass`, `outer`, `device`, `neighbours`, `leftovers` |
-//! | what the host has of its own | `interfaces`, `remotes`, `mirror`, `on_link`, `subnets`, `ways`, `surroundings`, `overlaps`, `advice` |
+//! | what the host has of its own | `interfaces`, `ipsec`, `remotes`, `mirror`, `on_link`, `subnets`, `ways`, `surroundings`, `overlaps`, `advice` |
 //! | talking to the kernel | `netlink`, `route_message`, `nftables`, `settings`, `lookup`, `egress` |
 
 mod advice;
@@ -25,6 +25,7 @@ mod hairpin;
 pub mod ingress_block;
 mod intent;
 mod interfaces;
+mod ipsec;
 mod leftovers;
 mod lookup;
 mod memory;
@@ -55,6 +56,7 @@ pub use advice::advice;
 pub use egress::{Egress, Egresses};
 pub use intent::{Facts, Faults, Host, Inheritance, Intent, Occasion, Peers, Shared};
 pub use interfaces::{Interface, rename_former_device};
+pub use ipsec::{IpsecPolicies, IpsecPolicy};
 pub use leftovers::lift;
 pub use lookup::diversion;
 pub use memory::Memory;

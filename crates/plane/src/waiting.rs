@@ -31,6 +31,8 @@ pub struct Key {
     hosts: u64,
     /// The node that the host's packet is for, if that is known. What goes to another does not wait behind it.
     node: Option<NodeId>,
+    /// The destination of packets that only pass through.
+    relayed_to: Option<NodeId>,
     /// A higher priority neither waits behind a lower one nor leaves it room.
     priority: Priority,
     /// What waits for a path that its rule allows holds up nothing else.
@@ -72,6 +74,8 @@ struct Mail {
     /// The nodes whose lines want to know of the room on their way.
     questions: BTreeSet<NodeId>,
     answers: BTreeMap<NodeId, ByPriority<Room>>,
+    /// The destinations of the lines that only pass through. One that has ended is taken out with the next expiry.
+    relayed_to: BTreeSet<NodeId>,
 }
 
 pub struct Waiting {
@@ -122,6 +126,11 @@ impl Waiting {
         self.in_use.load(SeqCst)
     }
 
+    /// The nodes for which other nodes' packets wait here.
+    pub fn relayed_to(&self) -> BTreeSet<NodeId> {
+        if self.is_in_use() { self.mail.lock().relayed_to.clone() } else { BTreeSet::new() }
+    }
+
     /// Gives the lines news of their room, and takes the nodes for which they want some.
     pub fn exchange_room(&self, answers: BTreeMap<NodeId, ByPriority<Room>>) -> BTreeSet<NodeId> {
         let mut mail = self.mail.lock();
@@ -158,6 +167,7 @@ impl Waiting {
             return Key {
                 hosts: self.hasher.hash_one(flow),
                 node,
+                relayed_to: Some(packet.header.dest),
                 priority: packet.header.priority,
                 terms: None,
             };
@@ -170,7 +180,13 @@ impl Waiting {
         };
         let flow = IpPacket::parse(inner).ok().map(|inner| inner.five_tuple());
         let flow = flow.map(|flow| (flow.addresses, i32::from(flow.protocol) == libc::IPPROTO_TCP));
-        Key { hosts: self.hasher.hash_one((source == Source::Host, flow)), node, priority, terms: None }
+        Key {
+            hosts: self.hasher.hash_one((source == Source::Host, flow)),
+            node,
+            relayed_to: None,
+            priority,
+            terms: None,
+        }
     }
 
     /// Takes a packet that is yet to be tried, if it would overtake others. Says whether it did.
@@ -216,7 +232,11 @@ impl Waiting {
         if !self.in_use.swap(true, SeqCst) {
             queue.served = now;
         }
-        queue.lines.entry(key).or_default().insert(packet, &mut queue.sizes);
+        let begin = || {
+            key.relayed_to.into_iter().for_each(|dest| _ = self.mail.lock().relayed_to.insert(dest));
+            Line::default()
+        };
+        queue.lines.entry(key).or_insert_with(begin).insert(packet, &mut queue.sizes);
         if !is_moving && !std::ptr::eq(queue.tried.as_ptr(), snapshot) {
             // There may be a newer snapshot already.
             queue.tried = Weak::new();
@@ -299,7 +319,9 @@ impl Serving<'_> {
                 line.awaited_key().inspect(|&(dest, size)| *keyless.entry(dest).or_default() += size);
                 !line.is_empty()
             });
-            self.waiting.mail.lock().questions = questions;
+            let relayed_to = lines.keys().filter_map(|key| key.relayed_to).collect();
+            let mut mail = self.waiting.mail.lock();
+            (mail.questions, mail.relayed_to) = (questions, relayed_to);
         }
         *due = Time::NEVER;
         moving.retain(|key| {

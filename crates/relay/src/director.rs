@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use neap_api::control::{KernelRelay, XdpStatus};
 use neap_bpf::{End, HELD, LINKS, Link, NO_LINK, State};
 use neap_core::{LinkId, NodeId, Span, Table, Time};
-use neap_plane::{Hindrance, Snapshot, bump};
+use neap_host::IpsecPolicy;
+use neap_plane::{Hindrance, Snapshot, Tunnel, bump};
 use neap_tunnel::Session;
 
 use crate::{Program, Relay};
@@ -34,6 +35,8 @@ pub struct Director {
     relay: Arc<Relay>,
     /// The snapshot that the kernel's tables have.
     written: Option<Arc<Snapshot>>,
+    /// The IPsec policies that they were written by.
+    ipsec: Arc<Result<Vec<IpsecPolicy>, String>>,
     /// A link is to be opened as soon as its queue is empty.
     is_draining: bool,
     /// The program was still being loaded when the director last looked.
@@ -50,6 +53,7 @@ impl Director {
     pub fn new(relay: Arc<Relay>) -> Self {
         let (held, reasons) = Default::default();
         Self {
+            ipsec: relay.ipsec.load_full(),
             relay,
             written: None,
             is_draining: false,
@@ -117,7 +121,8 @@ impl Director {
         let Some(state) = self.state() else { return };
         let (good_until, snapshot) = self.relay.plane.load();
         let until = if snapshot.table.transit() { good_until.min(now + LEASE + grace) } else { Time(0) };
-        if self.is_draining || !self.held.is_empty() {
+        let has_new_ipsec = !Arc::ptr_eq(&self.ipsec, &self.relay.ipsec.load());
+        if self.is_draining || has_new_ipsec || self.held != self.to_hold(&snapshot) {
             self.write(state, snapshot);
         }
         self.follow();
@@ -143,17 +148,16 @@ impl Director {
         }
     }
 
-    fn write_next_hops(
-        &mut self,
-        state: &State,
-        Snapshot { table, awaited, .. }: &Snapshot,
-        earlier: &Table,
-    ) {
-        let before = std::mem::replace(&mut self.held, &awaited.nodes | &awaited.held);
-        // Packets that have waited for a node leave slowly, and later ones must stay behind them.
-        if self.relay.plane.waiting.is_in_use() {
-            self.held.extend(&before);
-        }
+    /// The nodes that packets may have to wait for. Those that have waited leave slowly, and later ones must stay behind them.
+    fn to_hold(&self, Snapshot { awaited, .. }: &Snapshot) -> BTreeSet<NodeId> {
+        let mut held = self.relay.plane.waiting.relayed_to();
+        held.extend(awaited.nodes.iter().chain(&awaited.held));
+        held
+    }
+
+    fn write_next_hops(&mut self, state: &State, snapshot: &Snapshot, earlier: &Table) {
+        let (table, held) = (&snapshot.table, self.to_hold(snapshot));
+        let before = std::mem::replace(&mut self.held, held);
         for dest in before.symmetric_difference(&self.held).copied().chain(table.changed_next_hops(earlier)) {
             let link = table.next_hop(dest).map_or(NO_LINK, |link| link.0);
             state.next_hops[usize::from(dest.0)]
@@ -168,6 +172,7 @@ impl Director {
             slot.session.take_if(|_| is_gone).inspect(|session| session.hops.share(None));
         }
         (self.is_draining, self.reasons) = Default::default();
+        self.ipsec = self.relay.ipsec.load_full();
         for tunnel in tunnels.iter() {
             let index = tunnel.link.index();
             let Some(link) = state.links.get(index) else {
@@ -191,6 +196,10 @@ impl Director {
                 if slot.session.replace(session.clone()).is_none() {
                     session.hops.share(Some(built_in));
                 }
+            }
+            if let Some(reason) = needs_ip_layer(tunnel, &self.ipsec) {
+                self.reasons.insert(reason);
+                continue;
             }
             self.is_draining |= tunnel.is_draining(table);
             match tunnel.open_to_kernel(table, link, built_in) {
@@ -253,6 +262,18 @@ impl Director {
 fn close(link: &Link) {
     link.inbound.store(0, Release);
     link.outbound.store(0, Release);
+}
+
+/// Why an `interface` tunnel's datagrams must not go round the host's IP layer, if they must not.
+fn needs_ip_layer(tunnel: &Tunnel, ipsec: &Result<Vec<IpsecPolicy>, String>) -> Option<String> {
+    let (device, far_end) = tunnel.device().zip(tunnel.far_end)?;
+    match ipsec {
+        Ok(policies) => policies
+            .iter()
+            .any(|it| it.covers(device, far_end.remote.ip()))
+            .then(|| "on interface tunnels that an IPsec policy covers".into()),
+        Err(error) => Some(format!("on interface tunnels, as the IPsec policies cannot be read: {error}")),
+    }
 }
 
 fn describe(hindrance: Hindrance, relay: &Relay) -> Option<String> {

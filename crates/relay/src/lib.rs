@@ -1,6 +1,6 @@
 //! Loads the kernel's relay, keeps it on the tunnels, and keeps it in step with the forwarding plane.
 //!
-//! The program is `neap-bpf`, and `docs/design/kernel-relay.md` explains the design. Five threads have a part in it:
+//! The program is `neap-bpf`, and `docs/design/kernel-relay.md` explains the design. Six threads have a part in it:
 //!
 //! | thread | does |
 //! |---|---|
@@ -8,6 +8,7 @@
 //! | control | has the [`Director`], which writes the tables and renews the lease. It empties both rings in each turn |
 //! | forward | empties the ring of control packets before it posts one of its own |
 //! | senders | empties the ring of senders when that fills between two turns |
+//! | ipsec | tells the director of the host's IPsec policies |
 //! | ways, in `neap-io` | finds the headers of the frames for each built-in tunnel, and the uplinks to attach to. It attaches the program for XDP itself |
 
 mod attach;
@@ -22,11 +23,13 @@ use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
 use std::{io, thread};
 
+use arc_swap::ArcSwap;
 use aya::maps::{MapData, RingBuf};
 use neap_api::control::XdpStatus;
 use neap_bpf::built_in::BuiltIn;
 use neap_bpf::records::{Arrival, Relayed};
 use neap_core::{LinkId, Span, Time};
+use neap_host::{IpsecPolicies, IpsecPolicy};
 use neap_packet::Recorder;
 use neap_plane::Plane;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
@@ -58,6 +61,8 @@ pub struct Relay {
     refusals: Mutex<BTreeMap<u32, String>>,
     /// Why it cannot send by some built-in tunnels.
     obstacles: Mutex<Vec<String>>,
+    /// The IPsec policies that concern `interface` tunnels, or why they are not known.
+    ipsec: ArcSwap<Result<Vec<IpsecPolicy>, String>>,
     /// What XDP does, but for its count of packets.
     xdp: Mutex<XdpStatus>,
 }
@@ -122,6 +127,7 @@ impl Relay {
             wanted_changed: Condvar::new(),
             refusals: Mutex::default(),
             obstacles: Mutex::default(),
+            ipsec: ArcSwap::from_pointee(Ok(Vec::new())),
             xdp: Mutex::default(),
         }
     }
@@ -172,6 +178,9 @@ impl Relay {
 
     /// The work of the relay's thread.
     fn serve(self: &Arc<Self>, program: Program, mut hook: Hook, attachments: &Attachments) -> ! {
+        if let Err(error) = self.follow_ipsec() {
+            self.set_ipsec(Err(error));
+        }
         _ = self.program.set(Ok(program));
         let relay = self.clone();
         if let Err(error) = thread::Builder::new().name("senders".into()).spawn(move || relay.watch_senders())
@@ -186,6 +195,26 @@ impl Relay {
             drop(wanted);
             let refusals = attachments.update(&mut hook, served.get_or_insert_default());
             *self.refusals.lock() = refusals;
+        }
+    }
+
+    /// Reads the policies, and starts the thread that reads them again after each change.
+    fn follow_ipsec(self: &Arc<Self>) -> io::Result<()> {
+        let Some(policies) = IpsecPolicies::open()? else { return Ok(()) };
+        self.set_ipsec(policies.read());
+        let relay = self.clone();
+        let follow = move || loop {
+            policies.wait();
+            relay.set_ipsec(policies.read());
+        };
+        thread::Builder::new().name("ipsec".into()).spawn::<_, ()>(follow).map(drop)
+    }
+
+    fn set_ipsec(&self, policies: io::Result<Vec<IpsecPolicy>>) {
+        let policies = policies.map_err(|error| error.to_string());
+        if **self.ipsec.load() != policies {
+            self.ipsec.store(policies.into());
+            self.plane.bell()();
         }
     }
 

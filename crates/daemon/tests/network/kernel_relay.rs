@@ -191,3 +191,43 @@ fn a_tunnel_that_the_firewall_closes_is_given_up_though_the_kernel_relays_over_i
         });
     }
 }
+
+#[test]
+fn an_interface_that_an_ipsec_policy_covers_is_left_to_the_daemon() {
+    if !neap_sandbox::is_real_root() {
+        return;
+    }
+    let world = World::chain(3);
+    // Packets pass an optional template without keys, so this needs no ESP in the kernel.
+    let add =
+        |selector: &str| format!("ip xfrm policy add {selector} tmpl proto esp mode transport level use");
+    world.run(2, &add("src fd00::/8 dst ::/0 dir out"));
+    world.run(2, &add("src ::/0 dst ::/0 proto udp dport 53 dir out"));
+    world.run(2, &add("src ::/0 dst ::/0 dir out if_id 7"));
+    for selector in ["src fe80::/64 dst fe80::/64 dev to3 dir out", "src ::/0 dst ::/0 proto udp dir in"] {
+        world.until_the_kernel_relays();
+        world.run(2, &add(selector));
+        world.until("status says why", || world.kernel_relay(2).reasons.concat().contains("IPsec"));
+        let before = world.kernel_relay(2).packets;
+        world.run(1, "ping -c20 -i0.01 -W10 10.9.0.3");
+        assert_eq!(world.kernel_relay(2).packets, before);
+        world.run(2, &format!("ip xfrm policy delete {selector}"));
+    }
+    world.until_the_kernel_relays();
+}
+
+#[test]
+fn the_kernel_relays_to_a_node_that_has_restarted_though_other_packets_always_wait() {
+    if !neap_sandbox::is_real_root() {
+        return;
+    }
+    let mut world = World::chain(3);
+    // The relay keeps each of these for a second, in case their source is about to be announced.
+    world.run(1, "ip address add 192.168.77.1/32 dev lo");
+    let _strays = world.spawn(1, "exec ping -i0.1 -I 192.168.77.1 10.9.0.2");
+    world.until("they have waited in vain", || world.counters(2).source_drops > 0);
+    world.signal(3, Signal::SIGTERM);
+    assert!(world.reap(3));
+    world.start(3);
+    world.until_the_kernel_relays();
+}
