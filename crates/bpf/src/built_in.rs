@@ -213,6 +213,19 @@ impl Window {
         self.noted(loan, counter).is_some()
     }
 
+    /// Notes the counter of an authentic message, and says whether it is new. Other cores' counters cannot make it fail,
+    /// as the program could not try again without bound. The daemon must not use it: if a thread lost its core between
+    /// these instructions, it might set a bit of a later lap or loan.
+    #[inline]
+    pub(crate) fn admit_in_kernel(&self, loan: Loan, counter: u64) -> bool {
+        let Some((word, old, new)) = self.noted(loan, counter) else { return false };
+        let (lap, bit) = (new >> 32 << 32, 1 << (counter % 32));
+        if old < lap {
+            _ = word.compare_exchange(old, lap, SeqCst, Relaxed);
+        }
+        word.fetch_or(bit, SeqCst) & (u64::MAX << 32 | bit) == lap
+    }
+
     /// Notes the counter of an authentic message, and says whether it is new. It gives no answer if another core has
     /// changed the word meanwhile, and may then be asked again.
     #[inline]

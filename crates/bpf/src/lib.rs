@@ -16,7 +16,7 @@ pub mod repeats;
 mod siphash;
 mod state;
 
-pub use state::{Address, Apart, Counter, End, HELD, LINKS, Link, NO_LINK, State};
+pub use state::{Address, Apart, Counter, End, HELD, LINKS, Link, NO_LINK, Runs, State};
 
 /// The UDP port of both ends of an `interface` tunnel.
 pub const PORT: u16 = 6327;

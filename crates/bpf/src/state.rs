@@ -102,6 +102,8 @@ pub struct Link {
     pub is_refused: AtomicU16,
     /// It is not zero if either end says that the tunnel is metered.
     pub is_metered: AtomicU16,
+    /// The program writes this one too.
+    pub runs: Runs,
     /// What the daemon has counted as received, as of `caught_up`.
     pub received_by_daemon: Counter,
     /// The daemon has dealt with all that went to its socket before this time.
@@ -120,6 +122,27 @@ pub struct Link {
     stamps: [Stamp; 16],
     /// What was relayed onto it. Other cores write this, so it has a cache line to itself.
     pub relayed_out: Apart<Counter>,
+}
+
+/// Whether a tunnel carries datagrams that are sent as one run. The daemon and the program go by the same record.
+#[derive(Default)]
+#[repr(C)]
+pub struct Runs {
+    /// It is not zero if either has had a run for the tunnel since the last test began.
+    pub are_wanted: AtomicU16,
+    /// It is not zero while the tests find runs to be lost.
+    pub are_lost: AtomicU16,
+}
+
+impl Runs {
+    /// Notes that there is a run to send, and says whether it may go as one.
+    #[inline]
+    pub fn allow(&self) -> bool {
+        if self.are_wanted.load(Relaxed) == 0 {
+            self.are_wanted.store(1, Relaxed);
+        }
+        self.are_lost.load(Relaxed) == 0
+    }
 }
 
 /// A value with a cache line of its own.
@@ -210,6 +233,9 @@ impl Link {
     /// Makes it ready for another tunnel.
     pub fn clear(&self) {
         self.local.set([0; _]);
+        [&self.is_refused, &self.runs.are_wanted, &self.runs.are_lost]
+            .iter()
+            .for_each(|flag| flag.store(0, Relaxed));
         [&self.received_by_daemon, &self.relayed_in, &self.relayed_behind_xdp, &self.relayed_out.0]
             .iter()
             .for_each(|counter| counter.set([0; 2]));

@@ -15,6 +15,8 @@ pub(crate) enum Via {
     Tunnel(Tunnel),
     /// Never in pieces, and with this TOS.
     Whole(Tunnel, u8),
+    /// Neither in pieces nor in fragments.
+    Unfragmented(Tunnel),
     /// So many times, as one run.
     Run(Tunnel, usize),
     /// With the tunnel's keys, but by another path than its own.
@@ -30,6 +32,7 @@ impl ControlPacket {
         match via {
             Via::Tunnel(tunnel) => tunnel.send(plane, &datagram),
             Via::Whole(tunnel, tos) => tunnel.send_with_tos(plane, &datagram, tos),
+            Via::Unfragmented(tunnel) => tunnel.send_unfragmented(plane, &datagram),
             Via::Run(tunnel, count) => tunnel.send_run(plane, &datagram, count),
             Via::OtherPath(tunnel, path) => drop(tunnel.send_by(plane, &datagram, 0, &path)),
             Via::Bare(link, path) => drop(plane.send(link, &datagram, &path)),

@@ -60,6 +60,8 @@ pub struct Sizing {
     tested: usize,
     /// The host cuts larger datagrams in any case, so they need no test.
     ceiling: Option<usize>,
+    /// The size of the last test that passed, or any lower ceiling that there has been since.
+    proven: usize,
     next_test: Time,
     /// The last test changed what the tunnel is known to carry.
     closing_in: bool,
@@ -138,8 +140,22 @@ impl Sizing {
         self.largest.max(self.narrow.map_or(0, |(_, failed)| failed))
     }
 
-    pub fn set_ceiling(&mut self, ceiling: Option<usize>) {
-        self.ceiling = ceiling;
+    /// The size of the test that is under way, if a probe of it has been missed.
+    pub fn missed(&self) -> Option<usize> {
+        self.test.as_ref().filter(|it| it.misses > 0).map(|_| self.tested)
+    }
+
+    /// Whether a datagram over this size has passed since the ceiling was last as low.
+    pub fn has_passed_over(&self, size: usize) -> bool {
+        self.proven > size
+    }
+
+    /// Sets the largest datagram that the host would send whole. A test of a larger one begins again at that size.
+    pub fn set_ceiling(&mut self, ceiling: usize) {
+        (self.ceiling, self.proven) = (Some(ceiling), self.proven.min(ceiling));
+        if let Some(test) = self.test.take_if(|_| self.tested > ceiling) {
+            (self.largest, self.tested, self.next_test) = (self.largest.max(self.tested), 0, test.due);
+        }
     }
 
     /// Call this every few hundred milliseconds, with the largest datagram, uncut, since the last call.
@@ -221,7 +237,8 @@ impl Sizing {
         match usize::from(u16::from_be_bytes([high, low])) {
             _ if number != self.number => {}
             size if size >= self.tested => {
-                (self.checked, self.narrow, self.test) = (test.last_try, None, None)
+                (self.checked, self.proven) = (test.last_try, self.tested);
+                (self.narrow, self.test) = (None, None)
             }
             HEADER if test.misses + 1 >= test.needed || known.is_some_and(|known| test.passed >= known) => {
                 self.narrowed = if known.is_none() { Some(test.last_try) } else { self.narrowed };

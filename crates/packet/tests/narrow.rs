@@ -156,7 +156,7 @@ fn a_size_that_the_host_cuts_anyway_does_not_keep_a_tunnel_narrow() {
     sizing.note(9000);
     probe(sizing, now, 3000, 0, |size| size <= 1400);
     assert_eq!(sizing.limit(), Some(1340));
-    sizing.set_ceiling(Some(1400));
+    sizing.set_ceiling(1400);
     probe(sizing, now, 3000, 0, |size| size <= 1400);
     assert_eq!(sizing.limit(), None);
 }

@@ -104,6 +104,11 @@ pub trait Control: Send + Sync {
     /// Sends a control datagram at once, ahead of any data that the host has no room for.
     fn send(&self, link: LinkId, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()>;
 
+    /// Sends a control datagram that is to be lost rather than fragmented, as one from the kernel's relay would be.
+    fn send_unfragmented(&self, link: LinkId, datagram: &[u8], path: &Path) -> io::Result<()> {
+        self.send(link, datagram, 0, path)
+    }
+
     /// Sends control datagrams of `stride` bytes each in the way that a run of data would leave.
     fn send_run(&self, link: LinkId, datagrams: &[u8], stride: usize, path: &Path) -> io::Result<()> {
         datagrams.chunks(stride).try_for_each(|it| self.send(link, it, 0, path))

@@ -70,6 +70,13 @@ impl Tunnel {
             .unwrap_or(Ok(()))
     }
 
+    /// Sends a probe of the tunnel's size. One that the host refuses is as good as lost.
+    pub fn send_unfragmented(&self, plane: &Plane, datagram: &[u8]) {
+        if let Some(path) = &self.far_end {
+            self.with_message(datagram, |message| plane.send_unfragmented(self.link, message, path));
+        }
+    }
+
     /// Sends so many copies of a control datagram as one run, in the way that data leaves.
     pub fn send_run(&self, plane: &Plane, datagram: &[u8], count: usize) {
         let messages = Vec::from_iter((0..count).map_while(|_| self.with_message(datagram, <[u8]>::to_vec)));

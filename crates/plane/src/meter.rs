@@ -130,11 +130,17 @@ pub struct LinkMeter {
     pub shed_until: AtomicU64,
     /// The interface that the last control packet came in by, or zero.
     pub arrives_by: AtomicU32,
+    /// It serves while there is no `in_kernel`.
+    runs: neap_bpf::Runs,
     /// Its part of the memory that is shared with the kernel's relay.
     pub(crate) in_kernel: OnceLock<&'static neap_bpf::Link>,
 }
 
 impl LinkMeter {
+    pub(crate) fn runs(&self) -> &neap_bpf::Runs {
+        self.in_kernel.get().map_or(&self.runs, |link| &link.runs)
+    }
+
     /// With each packet of a bundle counted.
     pub fn packets_sent(&self) -> u64 {
         self.sent.get().packets + self.bundled.load(Relaxed)

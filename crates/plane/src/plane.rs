@@ -135,6 +135,12 @@ impl Plane {
         Ok(())
     }
 
+    pub(crate) fn send_unfragmented(&self, link: LinkId, datagram: &[u8], path: &Path) {
+        if self.io.send_unfragmented(link, datagram, path).is_ok() {
+            self.control_sent.add(1, datagram.len() + path.headers());
+        }
+    }
+
     pub(crate) fn send_run(&self, link: LinkId, datagrams: &[u8], stride: usize, path: &Path) {
         if self.io.send_run(link, datagrams, stride, path).is_ok() {
             datagrams.chunks(stride).for_each(|it| self.control_sent.add(1, it.len() + path.headers()));

@@ -10,7 +10,7 @@ use neap_core::{Span, Time};
 use neap_packet::kind::{SIZE_ANSWER, SIZE_PROBE};
 use neap_packet::sizing::SAFE;
 
-use crate::{Fragmenter, LinkMeter};
+use crate::LinkMeter;
 
 /// These stand in a probe's field for its size. No real size is so small.
 const IN_RUN: u8 = 5;
@@ -36,15 +36,15 @@ impl RunTest {
     /// What one try takes.
     pub const BYTES: usize = (RUN + 1) * SAFE;
 
-    pub fn is_due(&mut self, now: Time, state: &Fragmenter, meter: &LinkMeter) -> bool {
+    pub fn is_due(&mut self, now: Time, meter: &LinkMeter) -> bool {
         let lost = meter.lost.load(Relaxed);
         let has_lost = std::mem::replace(&mut self.lost, lost) != lost;
-        now >= self.next && state.wants_runs.load(Relaxed) && (has_lost || self.misses > 0)
+        now >= self.next && meter.runs().are_wanted.load(Relaxed) != 0 && (has_lost || self.misses > 0)
     }
 
     /// Gives a try's probes in order, each with how many of it are to be sent as one run.
-    pub fn begin(&mut self, now: Time, state: &Fragmenter) -> [([u8; SAFE], usize); 2] {
-        state.wants_runs.store(false, Relaxed);
+    pub fn begin(&mut self, now: Time, meter: &LinkMeter) -> [([u8; SAFE], usize); 2] {
+        meter.runs().are_wanted.store(0, Relaxed);
         (self.next, self.number, self.has_passed) = (now + EVERY, self.number.wrapping_add(1), false);
         [(IN_RUN, RUN), (SINGLE, 1)].map(|(kind, count)| {
             let mut probe = [0; SAFE];
@@ -58,7 +58,7 @@ impl RunTest {
     }
 
     /// Takes an answer. If that changes the verdict, it gives whether runs are lost.
-    pub fn answered(&mut self, state: &Fragmenter, answer: &[u8]) -> Option<bool> {
+    pub fn answered(&mut self, meter: &LinkMeter, answer: &[u8]) -> Option<bool> {
         match *answer {
             [_, _, _, IN_RUN] => (self.misses, self.has_passed) = (0, true),
             [_, number, ..] if number == self.number && !self.has_passed => {
@@ -69,6 +69,6 @@ impl RunTest {
             _ => return None,
         }
         let are_lost = self.misses == MISSES;
-        (state.loses_runs.swap(are_lost, Relaxed) != are_lost).then_some(are_lost)
+        (meter.runs().are_lost.swap(are_lost.into(), Relaxed) != u16::from(are_lost)).then_some(are_lost)
     }
 }

@@ -24,9 +24,6 @@ use crate::repeats::Repeats;
 pub struct Fragmenter {
     /// The largest datagram that was sent since the control thread last looked, before any cutting.
     pub largest: AtomicUsize,
-    /// Datagrams could have gone as a run since the last [`RunTest`](crate::RunTest), and that has found runs to be lost.
-    pub(crate) wants_runs: AtomicBool,
-    pub(crate) loses_runs: AtomicBool,
     number: AtomicU32,
     pub(crate) arriving: Mutex<Reassembly>,
     pub(crate) repeats: Repeats,
@@ -92,10 +89,7 @@ impl Tunnel {
 
     /// Notes that two datagrams could go as one run, and says whether they may.
     pub(crate) fn takes_run(&self) -> bool {
-        if !self.fragmenter.wants_runs.load(Relaxed) {
-            self.fragmenter.wants_runs.store(true, Relaxed);
-        }
-        !self.no_gso.load(Relaxed) && !self.fragmenter.loses_runs.load(Relaxed)
+        self.meter.runs().allow() && !self.no_gso.load(Relaxed)
     }
 
     /// Notes a datagram's size, and says whether it must be cut.

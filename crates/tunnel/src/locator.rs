@@ -280,7 +280,7 @@ impl Locator {
     pub fn scout_preferred_source(&mut self, now: Time, every: Span) -> Option<Path> {
         let path = self.path().filter(|it| self.up && it.local.is_some())?;
         *self.found.as_mut()?.preference_checked.as_mut().filter(|at| now - **at >= every)? = now;
-        let preferred = neap_sys::udp::route(&Path { local: None, ..path }).ok()?.source;
+        let preferred = neap_sys::udp::preferred_source(&path).ok()?;
         Some(Path { local: Some(preferred), ..path }).filter(|&it| it != path)
     }
 
@@ -451,7 +451,9 @@ impl Locator {
         // A caller that leaves from where the routing table would have it goes on following that table.
         let free = Path { local: None, device: self.device, ..inward };
         let is_preferred = || {
-            inward.local.is_some_and(|it| neap_sys::udp::route(&free).is_ok_and(|route| route.source == it))
+            inward
+                .local
+                .is_some_and(|it| neap_sys::udp::preferred_source(&free).is_ok_and(|source| source == it))
         };
         let may_roam = self.bind.is_none() && self.parallel.is_none() && self.endpoint.is_some();
         let may_scout = matches!(self.bind, Some(Bind::Device(_))) && !inward.is_v4();

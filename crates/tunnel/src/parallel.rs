@@ -153,7 +153,7 @@ pub(super) fn is_same_family(a: Ipv6Addr, b: Ipv6Addr) -> bool {
 
 /// The routing table's choice.
 pub(super) fn usual_source(remote: SocketAddrV6) -> Option<Ipv6Addr> {
-    neap_sys::udp::route(&Path::to(remote, LISTENING)).ok().map(|it| it.source)
+    neap_sys::udp::preferred_source(&Path::to(remote, LISTENING)).ok()
 }
 
 /// It is the less, the longer the prefix that the two have in common.

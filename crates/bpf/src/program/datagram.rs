@@ -2,13 +2,15 @@
 //! next tunnel's.
 
 use super::kernel::{self, IS_XDP, Packet};
-use crate::{Link, MARK, OUTER_HEADERS, PORT};
+use crate::{Link, OUTER_HEADERS, PORT};
 
 pub const ETHERNET: usize = 14;
 /// The IP and UDP headers, where those are of IPv4.
 pub const OUTER_HEADERS_V4: usize = 28;
 pub const UDP_HEADER: usize = 8;
 pub const UDP: u8 = 17;
+const FRAGMENT: u8 = 44;
+const FRAGMENT_HEADER: usize = 8;
 const CHECKSUM_AT: usize = 46;
 /// The most datagrams that the kernel merges into a run.
 pub const MOST_IN_RUN: usize = 64;
@@ -105,6 +107,22 @@ impl Datagram {
         [self.start, self.length, self.stride] =
             [self.start, self.length, self.stride].map(|number| packet.hide(number));
         Some(())
+    }
+
+    /// After [`Self::read`] has failed, where the UDP header lies if the packet is the first fragment of a datagram.
+    pub fn first_fragment(&self) -> Option<usize> {
+        let headers = &self.headers;
+        let (is_first, with_udp) = match headers.0[0] {
+            0x45 => (
+                headers.0[9] == UDP && headers.number(6) & 0x3fff == 0x2000,
+                headers.number(2).wrapping_sub(OUTER_HEADERS_V4 - UDP_HEADER),
+            ),
+            _ => (
+                headers.0[6] == FRAGMENT && headers.0[40] == UDP && headers.number(42) == 1,
+                headers.number(4).wrapping_sub(FRAGMENT_HEADER),
+            ),
+        };
+        is_first.then(|| self.packet.hide(self.packet.length().wrapping_sub(with_udp)))
     }
 
     /// Its source and then its destination.
@@ -204,7 +222,7 @@ impl Datagram {
         if at == 0 {
             self.packet.grow_head(ETHERNET)?;
         }
-        self.packet.set_mark(MARK);
+        self.packet.adopt();
         self.packet.send(device, [headers.word(3), headers.word(4)])
     }
 }

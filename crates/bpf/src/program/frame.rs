@@ -5,7 +5,7 @@ use core::sync::atomic::Ordering::Relaxed;
 use super::datagram::{Datagram, ETHERNET, OUTER_HEADERS_V4, UDP, UDP_HEADER, fold, narrow};
 use super::kernel::{IPV4, IPV6, IS_XDP, Packet};
 use crate::built_in::Way;
-use crate::{Link, MARK, OUTER_HEADERS, PORT};
+use crate::{Link, OUTER_HEADERS, PORT};
 
 /// So many bytes lie in front of the Ethernet header.
 const LEAD: usize = 2;
@@ -115,7 +115,7 @@ impl Frame {
         if !IS_XDP {
             packet.mend_checksum(start - 2, narrow(of_addresses), narrow(of_payload))?;
         }
-        packet.set_mark(MARK);
+        packet.adopt();
         match !IS_XDP && self.is_for_interface {
             true => packet.send(self.device, [words[5], words[6]]),
             false => packet.send_frame(self.device),

@@ -8,7 +8,7 @@ use core::sync::atomic::Ordering::Relaxed;
 
 use neap_header::SEAL_MARK;
 
-use super::datagram::Datagram;
+use super::datagram::{Datagram, UDP_HEADER};
 use super::kernel::{self, Action, IS_XDP, Packet, Stage};
 use super::transit::{self, DATA_PIECE, Likeness, Plan};
 use super::workspace::{MOST_COVERED, Workspace};
@@ -26,7 +26,9 @@ const PAUSE_US: u32 = 1000;
 
 pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Option<Action> {
     let mut datagram = Datagram::new(packet);
-    datagram.read()?;
+    if datagram.read().is_none() {
+        return follow_fragments(state, &datagram);
+    }
     let (first, second) = (packet.word(datagram.start)?, packet.word(datagram.start + 8)?);
     let (index, counter, is_last) = ((first >> 32) as u32, second as u32, second & hop::COUNTERS != 0);
     (first as u32 == hop::TRANSPORT).then_some(())?;
@@ -68,7 +70,7 @@ pub fn from_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Opt
     if !IS_XDP && work.plan.device != End::BUILT_IN {
         note_for_interface(arrived, work)?;
     }
-    match opening(built_in, work).window.try_admit(loan, front.counter)? {
+    match opening(built_in, work).window.admit_in_kernel(loan, front.counter) {
         true => Some(send_one(arrived, work).unwrap_or(Action::Drop)),
         // The daemon refuses it too, and counts it.
         false => None,
@@ -95,6 +97,18 @@ pub fn to_built_in(state: &State, packet: Packet, work: &mut Workspace) -> Optio
         return Some(transit::drop_repeat(link));
     }
     Some(send_one(arrived, work).unwrap_or(Action::Drop))
+}
+
+/// If the packet is the first fragment of a hop message, its link's packets follow it to the daemon.
+fn follow_fragments(state: &State, datagram: &Datagram) -> Option<Action> {
+    let start = datagram.first_fragment()? + UDP_HEADER;
+    let (first, counter) = (datagram.packet.word(start)?, datagram.packet.word(start + 8)? as u32);
+    let index = (first >> 32) as u32;
+    let is_lent = kernel::built_in(index >> 20)?.opening.iter().any(|it| it.key.loan().index() == index);
+    if first as u32 == hop::TRANSPORT && is_lent {
+        transit::divert_all(&Arrived { counter, ..Arrived::new(state, index >> 20, datagram)? });
+    }
+    None
 }
 
 /// Whether this is the first message of a key, and none has just come with another. A sender that had no key meanwhile has used
@@ -304,7 +318,7 @@ pub fn send_run(state: &State, packet: Packet, work: &mut Workspace) -> Option<A
             let Workspace { plan, heads, .. } = work;
             let head = &mut heads[core::hint::black_box(next) % heads.len()];
             // Only a replay that another core has taken a moment ago can fail here, or a key that has just ended.
-            if (0..2).find_map(|_| window.try_admit(loan, head.front.counter)) == Some(true) {
+            if window.admit_in_kernel(loan, head.front.counter) {
                 head.step(plan, from.neighbour);
                 conceal(onto, work, next);
             } else {

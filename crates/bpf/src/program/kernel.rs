@@ -12,7 +12,7 @@ use super::workspace::Workspace;
 use crate::built_in::BuiltIn;
 use crate::records::Arrival;
 use crate::repeats::Memory;
-use crate::{LINKS, State};
+use crate::{LINKS, MARK, State};
 
 /// Whether this is the program for XDP, which sees frames in the driver, or that for `tc`.
 pub const IS_XDP: bool = cfg!(xdp);
@@ -291,10 +291,14 @@ impl Packet {
         (other as u32).wrapping_add(excess & self.hide((excess as i32 >> 31) as usize) as u32) as usize
     }
 
-    pub fn set_mark(self, mark: u32) {
+    /// Makes it look like a datagram of the daemon's to whatever picks a port, a queue or a member of a bond for it. It gets
+    /// the mark, and loses the hash of the tunnel that it came by.
+    pub fn adopt(self) {
         if !IS_XDP {
             // SAFETY: that is the field `mark`, which this kind of program may write.
-            unsafe { self.0.add(2).write_volatile(mark) }
+            unsafe { self.0.add(2).write_volatile(MARK) }
+            // SAFETY: `bpf_set_hash_invalid` takes the context.
+            unsafe { helper!(41(self.0)) };
         }
     }
 

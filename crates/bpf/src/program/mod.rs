@@ -60,8 +60,13 @@ impl<'a> Arrived<'a> {
 fn take(state: &State, packet: Packet) -> Option<Action> {
     let Some(number) = kernel::link_of(packet.device()) else { return packet.go_to(Stage::FromBuiltIn) };
     let mut datagram = Datagram::new(packet);
-    datagram.read()?;
-    if !datagram.is_plain {
+    let is_whole = datagram.read().is_some();
+    if !is_whole && datagram.first_fragment().is_some() && datagram.is_of(state.link(number)?) {
+        // The host puts the fragments together for the daemon, and nothing tells whose flow they are of.
+        transit::divert_all(&Arrived::new(state, number, &datagram)?);
+        return None;
+    }
+    if !is_whole || !datagram.is_plain {
         return packet.go_to(Stage::FromBuiltIn);
     }
     let arrived @ Arrived { link, from, now, .. } = Arrived::new(state, number, &datagram)?;

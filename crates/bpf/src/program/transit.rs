@@ -267,6 +267,7 @@ pub fn decide(arrived: &Arrived<'_>, length: usize, plan: &mut Plan) -> Option<(
         || length > link.limit.load(Relaxed) as usize
         || link.local.get()[0] == 0 && to.device != End::BUILT_IN
         || link.is_refused.load(Relaxed) != 0
+        || datagram.is_run() && !link.runs.allow()
     {
         return None;
     }

@@ -22,7 +22,12 @@ impl World {
 
     /// The same, with `prepare` called just before the daemons start.
     pub fn sealed_with(nodes: usize, tunnels: &[(usize, usize, Kind)], prepare: impl FnOnce(&Self)) -> Self {
-        let mut world = Self::new(nodes, &[]);
+        Self::new(nodes, &[]).seal(nodes, tunnels, prepare)
+    }
+
+    /// Makes such a fleet of the first so many nodes.
+    pub fn seal(self, nodes: usize, tunnels: &[(usize, usize, Kind)], prepare: impl FnOnce(&Self)) -> Self {
+        let mut world = self;
         let [key, file, out] = ["key", "inventory", "out"].map(|kind| world.path(0, kind));
         world.neap(1, &format!("keygen --signing {key:?}"));
         let mut inventory = format!(

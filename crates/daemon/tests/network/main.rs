@@ -11,6 +11,7 @@ mod pacing;
 mod paths;
 mod pools;
 mod providers;
+mod relayed_alike;
 mod rotation;
 mod sealing;
 mod slow_host;

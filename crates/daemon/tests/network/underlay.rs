@@ -105,8 +105,7 @@ fn a_path_mtu_that_icmp_reports_is_named_and_crossed_without_fragments() {
         let fragments = || world.statistic(1, "IpFragCreates Ip6FragCreates");
         let before = fragments();
         world.transfer(3, "");
-        // The tests of the tunnel's size are still sent whole.
-        assert!(fragments() - before < 200, "{} fragments", fragments() - before);
+        assert_eq!(fragments() - before, 0);
 
         world.run(2, "ip link set to3 mtu 1500");
         world.run(1, "ip route flush cache; ip -6 route flush cache");

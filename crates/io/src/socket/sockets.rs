@@ -144,6 +144,10 @@ impl Control for Sockets {
         socket.as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(link.index(), datagram, tos, path)
     }
 
+    fn send_unfragmented(&self, _: LinkId, datagram: &[u8], path: &Path) -> io::Result<()> {
+        self.get(path.socket).as_ref().ok_or(io::ErrorKind::NotConnected)?.send_unfragmented(datagram, path)
+    }
+
     fn send_run(&self, link: LinkId, datagrams: &[u8], stride: usize, path: &Path) -> io::Result<()> {
         let (socket, run) =
             (self.get(path.socket), Run { tos: 0, hop_limit: None, stride, bytes: 0..datagrams.len() });
@@ -158,7 +162,7 @@ impl Control for Sockets {
     }
 
     fn payload(&self, path: &Path) -> Option<usize> {
-        Some(neap_sys::udp::route(path).ok()?.payload)
+        self.get(path.socket).as_ref()?.payload(path).ok()
     }
 
     fn wake(&self) {

@@ -131,7 +131,7 @@ impl Peers {
 
     fn take_run_answer(&mut self, cx: &mut Context, now: Time, link: LinkId, answer: &[u8]) {
         let peer = self.get_mut(link);
-        if let Some(are_lost) = peer.run_test.answered(&peer.fragmenter, answer) {
+        if let Some(are_lost) = peer.run_test.answered(&peer.meter, answer) {
             let news = match are_lost {
                 true => {
                     "loses batches of datagrams, so they go singly, which is slower; check the card's tx-udp-segmentation"
@@ -179,20 +179,26 @@ impl Peers {
     /// Has the tunnel cut what the kernel would fragment, which it does only for datagrams that are sent one by one.
     fn check_mtu(&mut self, cx: &mut Context, now: Time, link: LinkId) {
         let peer = &mut self.peers[link.index()];
-        let largest = peer.sizing.wanted();
-        let is_due = largest > SMALLEST_LIMIT && now >= peer.next_mtu_check;
+        // ICMP may have answered the probe that was missed, and then the test need not go on.
+        let (missed, wanted) = (peer.sizing.missed(), peer.sizing.wanted());
+        let largest = wanted.max(missed.unwrap_or(0));
+        let is_due = missed.is_some() || largest > SMALLEST_LIMIT && now >= peer.next_mtu_check;
         self.changed |=
             peer.ask_for_room(now, &cx.plane, if is_due { Span::ZERO } else { IDLE_MTU_CHECK_EVERY });
+        let Some(room) = peer.room() else { return };
+        peer.sizing.set_ceiling(room);
         if !is_due {
             return;
         }
         peer.next_mtu_check = now + MTU_CHECK_EVERY;
-        let Some(room) = peer.room() else { return };
-        let limit = Some(room).filter(|_| largest > room || peer.mtu_limit == Some(room));
+        let limit = match peer.mtu_limit {
+            // The host forgets what ICMP has told it after ten minutes, though the path is as narrow as ever.
+            Some(limit) if !peer.sizing.has_passed_over(limit) => Some(limit.min(room)),
+            _ => Some(room).filter(|_| largest > room),
+        };
         if std::mem::replace(&mut peer.mtu_limit, limit) == limit {
             return;
         }
-        peer.sizing.set_ceiling(limit);
         let name = Plain(&peer.name);
         match limit {
             None => cx.log.link(now, format_args!("{name}: its MTU is large enough again")),
@@ -288,18 +294,20 @@ impl Peers {
             let Some(probes) = self.size_probes.poll(now, &mut peer.sizing, overhead) else { return };
             self.changed |= peer.sizing.cut_at() != was_cut_at;
             let mut bytes = probes.iter().map(Vec::len).sum();
-            if peer.run_test.is_due(now, &peer.fragmenter, &peer.meter)
-                && self.size_probes.pay(now, RunTest::BYTES)
-            {
+            if peer.run_test.is_due(now, &peer.meter) && self.size_probes.pay(now, RunTest::BYTES) {
                 bytes += RunTest::BYTES;
-                for (probe, count) in peer.run_test.begin(now, &peer.fragmenter) {
+                for (probe, count) in peer.run_test.begin(now, &peer.meter) {
                     peer.open_tunnel(true)
                         .into_iter()
                         .for_each(|it| cx.out.transmit(Via::Run(it, count), &probe[..]));
                 }
             }
             peer.next_sizing = now + cx.router.control_time(now, link, bytes);
-            peer.send_whole(&mut cx.out, true, probes);
+            for probe in probes {
+                peer.open_tunnel(true)
+                    .into_iter()
+                    .for_each(|it| cx.out.transmit(Via::Unfragmented(it), &probe[..]));
+            }
         }
     }
 }

@@ -60,10 +60,11 @@ pub struct Peer {
     pub next_sizing: Time,
     /// As [`Router::is_outdated`](neap_core::Router::is_outdated) when that was last asked.
     pub(super) is_outdated: bool,
-    /// The largest datagram that the kernel sends whole, while the tunnel has larger ones, and when to ask it again.
+    /// The largest datagram that the kernel sent whole when the tunnel had larger ones, until a larger probe has passed.
+    /// The other is when to ask the kernel again.
     pub mtu_limit: Option<usize>,
     pub next_mtu_check: Time,
-    /// What the kernel last said of an encrypted tunnel's path, whatever the size of its datagrams.
+    /// What the kernel last said of the tunnel's path, whatever the size of its datagrams.
     pub(super) path_room: Option<PathRoom>,
     /// The bits of the TOS that its data takes outward.
     pub copied: u8,
@@ -82,6 +83,10 @@ pub(super) struct PathRoom {
 
 pub fn working(interface: Option<Interface>) -> Option<u32> {
     interface.filter(|interface| interface.running && interface.addressed).map(|interface| interface.index)
+}
+
+fn path_on(interface: Interface, to: Ipv6Addr) -> Path {
+    Path { local: interface.source, ..Path::to(SocketAddrV6::new(to, PORT, 0, interface.index), PLAIN) }
 }
 
 /// Sends a dialer's handshake messages.
@@ -108,10 +113,7 @@ impl Peer {
             Way::Interface { found, far_end } => {
                 // Outside an epoch the far end may be a new machine, so then everyone on the link is addressed.
                 let found = (*found)?;
-                let to = |ip| Path {
-                    local: found.source,
-                    ..Path::to(SocketAddrV6::new(ip, PORT, 0, found.index), PLAIN)
-                };
+                let to = |ip| path_on(found, ip);
                 match far_end.map(to) {
                     Some(known) if in_epoch => (Some(known), None, None),
                     last => (Some(to(ALL_NODES)), last, None),
@@ -137,6 +139,14 @@ impl Peer {
         })
     }
 
+    /// How its data leaves, once the far end is known.
+    fn path(&self) -> Option<Path> {
+        match &self.way {
+            Way::Interface { found, far_end } => Some(path_on((*found)?, (*far_end)?)),
+            _ => self.dialer()?.locator.path(),
+        }
+    }
+
     /// The size over which datagrams go in pieces, if the tunnel has had any such.
     pub fn size_limit(&self) -> Option<usize> {
         self.sizing.cut_at().into_iter().chain(self.mtu_limit).min()
@@ -150,23 +160,25 @@ impl Peer {
 
     /// The largest datagram that needs no fragments, for all that the kernel knows.
     pub fn room(&self) -> Option<usize> {
-        let room = match &self.way {
-            Way::Interface { found, .. } => ((*found)?.mtu as usize).saturating_sub(OUTER_HEADERS),
-            Way::Encrypted(_) => self.path_room?.bytes?,
+        let of_interface = match &self.way {
+            Way::Interface { found, .. } => Some(((*found)?.mtu as usize).saturating_sub(OUTER_HEADERS)),
+            Way::Encrypted(_) => None,
             Way::Removed => return None,
         };
-        Some(room.max(SMALLEST_LIMIT))
+        let of_path = self.path_room.and_then(|it| it.bytes);
+        Some(of_interface.into_iter().chain(of_path).min()?.max(SMALLEST_LIMIT))
     }
 
-    /// Asks the kernel for an encrypted tunnel's [room](Self::room), unless it has told that of the same path `within` this
+    /// Asks the kernel for the tunnel's [room](Self::room), unless it has told that of the same path `within` this
     /// time. Says whether it has changed.
     pub(super) fn ask_for_room(&mut self, now: Time, plane: &Plane, within: Span) -> bool {
         let is_known =
             |path: &Path| self.path_room.is_some_and(|it| it.path == *path && now - it.asked < within);
         let before = self.room();
-        if let Some(path) = self.dialer().and_then(|it| it.locator.path()).filter(|it| !is_known(it)) {
-            self.path_room =
-                Some(PathRoom { path, asked: now, bytes: plane.payload(&path).map(secure::room) });
+        if let Some(path) = self.path().filter(|it| !is_known(it)) {
+            let bytes =
+                plane.payload(&path).map(|it| if self.dialer().is_some() { secure::room(it) } else { it });
+            self.path_room = Some(PathRoom { path, asked: now, bytes });
         }
         self.room() != before
     }

@@ -112,7 +112,7 @@ impl Peers {
                 peer.note_hole();
             }
             peer.mtu_limit = faults.mtu_limits.get(&peer.name).copied();
-            peer.sizing.set_ceiling(peer.mtu_limit);
+            peer.mtu_limit.into_iter().for_each(|limit| peer.sizing.set_ceiling(limit));
         }
         let meters = cx.plane.meters(now, &self.meters);
         for (link, peer) in self.iter() {

@@ -14,9 +14,10 @@ mod headers;
 mod options;
 mod route;
 mod sample;
+mod strict;
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::OnceLock;
 
@@ -29,8 +30,8 @@ use socket2::{SockFilter, SockRef};
 pub use self::batch::{BATCH, Received, Receiver, Sender};
 use self::devices::DeviceSockets;
 use self::headers::send_one;
-use self::options::{marked, option};
-pub use self::route::{Route, route};
+use self::options::{marked, option, set_option};
+pub use self::route::preferred_source;
 pub use self::sample::Sample;
 
 /// The kernel doubles these, and uses the memory only while packets wait.
@@ -51,6 +52,8 @@ pub struct Socket {
     address: SocketAddr,
     /// Each is opened when it is first needed.
     outlets: Box<[OnceLock<Option<UdpSocket>>]>,
+    /// It sends nothing in fragments.
+    strict: UdpSocket,
     on_devices: DeviceSockets,
 }
 
@@ -80,6 +83,10 @@ fn open(address: SocketAddr, data: Data) -> io::Result<socket2::Socket> {
         socket.set_multicast_loop_v6(false)?;
         // We follow the interfaces' addresses ourselves, so the kernel need not look up the source of each datagram.
         socket.set_freebind_v6(data == Data::Plain)?;
+        // A tunnel such as VXLAN picks its outer port by a hash. With a flow label, ours would differ from the kernel's relay's.
+        if data == Data::Plain {
+            set_option(socket.as_raw_fd(), libc::IPPROTO_IPV6, libc::IPV6_AUTOFLOWLABEL, 0)?;
+        }
     }
     // The kernel may ask any socket on the port whether to merge what arrives.
     setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
@@ -161,7 +168,8 @@ impl Socket {
         }
         steer(&queues[0], data)?;
         let outlets = std::iter::repeat_with(OnceLock::new).take(OUTLETS).collect();
-        Ok(Self { queues, data, address, outlets, on_devices: DeviceSockets::default() })
+        let strict = strict::forbid_fragments(open_outlet(address, data)?)?;
+        Ok(Self { queues, data, address, outlets, strict, on_devices: DeviceSockets::default() })
     }
 
     pub fn queue(&self, queue: usize) -> BorrowedFd<'_> {
@@ -200,6 +208,27 @@ impl Socket {
         };
         let key = (device, tunnel.map(|it| it % OUTLETS));
         send(&*self.on_devices.get(key, self.port(), |address| open_outlet(address.into(), self.data))?)
+    }
+
+    fn with_strict_socket<T>(
+        &self,
+        path: &Path,
+        send: impl FnOnce(&UdpSocket) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let Some(device) = devices::needed_by(path) else { return send(&self.strict) };
+        let open = |address: SocketAddrV6| strict::forbid_fragments(open_outlet(address.into(), self.data)?);
+        // No outlet has this number.
+        send(&*self.on_devices.get((device, Some(OUTLETS)), self.port(), open)?)
+    }
+
+    /// Sends a datagram that nothing may fragment, on this host or beyond.
+    pub fn send_unfragmented(&self, datagram: &[u8], path: &Path) -> io::Result<()> {
+        self.with_strict_socket(path, |socket| send_one(socket, datagram, 0, path))
+    }
+
+    /// The largest UDP payload that needs no fragments on this path, as far as ICMP has told.
+    pub fn payload(&self, path: &Path) -> io::Result<usize> {
+        Ok(self.with_strict_socket(path, |socket| strict::mtu(socket, path))?.saturating_sub(path.headers()))
     }
 
     /// Sends one control datagram, in fragments if it is too large for the interface.

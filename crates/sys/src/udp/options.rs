@@ -20,6 +20,18 @@ pub(super) fn option<const N: usize>(
     if result == 0 { Ok(value) } else { Err(io::Error::last_os_error()) }
 }
 
+pub(super) fn set_option(
+    socket: RawFd,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
+    // SAFETY: the kernel reads as many bytes as `value` has.
+    let result =
+        unsafe { libc::setsockopt(socket, level, name, (&raw const value).cast(), size_of_val(&value) as _) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
 /// A socket whose datagrams never take an exit node's route.
 pub(super) fn marked(address: SocketAddr) -> io::Result<socket2::Socket> {
     let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;

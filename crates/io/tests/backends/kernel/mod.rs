@@ -582,3 +582,26 @@ fn the_stand_in_beats_only_for_a_control_thread_that_needs_it_is_late_and_has_no
     plane.stand_in.end_turn(at(6000), false);
     assert_eq!(beats_at(6200).1, 0);
 }
+
+#[test]
+fn nothing_overtakes_a_datagram_that_comes_in_fragments() {
+    Kernel::test_both(|kernel, table| {
+        // Each is relayed onto a tunnel of its own kind.
+        for (link, dest) in [(0, 13), (2, 15), (4, 15)] {
+            let tag = table.port(LinkId(link)).unwrap().inbound.0 as u16;
+            let fields = Fields { tag, ttl: 64, dest, slots_ahead: 2, is_sealed: true, ..Fields::default() };
+            let packet = datagram(fields, &[], EMPTY_SLOT, &[], &[0; 90]);
+            let next = |kernel: &Kernel| kernel.neighbours[usize::from(link)].message(&packet, 15, false);
+            let catch_up = |kernel: &Kernel| {
+                std::thread::sleep(std::time::Duration::from_millis(2));
+                kernel.state.links[usize::from(link)].caught_up.store(neap_sys::now().0, Relaxed);
+            };
+            catch_up(kernel);
+            assert!(kernel.relays(link, &next(kernel)));
+            assert_eq!(kernel.run(link, &wires::first_fragment(link, &next(kernel)), 0).0, NEXT);
+            assert!(!kernel.relays(link, &next(kernel)));
+            catch_up(kernel);
+            assert!(kernel.relays(link, &next(kernel)));
+        }
+    });
+}

@@ -64,6 +64,18 @@ pub fn frame(link: u16, tos: u8, payload: &[u8]) -> Vec<u8> {
     frame_between([end(link, true), end(link, false)], tos, payload)
 }
 
+/// The first of the fragments in which it sends one.
+pub fn first_fragment(link: u16, payload: &[u8]) -> Vec<u8> {
+    let mut frame = frame(link, 0, &payload[..64]);
+    if path(link).is_v4() {
+        frame[20] = 0x20;
+    } else {
+        frame.splice(54..54, [frame[20], 0, 0, 1, 0, 0, 0, 7]);
+        (frame[19], frame[20]) = (frame[19] + 8, 44);
+    }
+    frame
+}
+
 /// The headers of the node's frames to the neighbour, without lengths and checksums.
 pub fn way_to(link: u16) -> Vec<u8> {
     let mut headers = frame_between([end(link, false), end(link, true)], 0, &[]);
