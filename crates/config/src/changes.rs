@@ -117,7 +117,7 @@ impl Config {
             ("may_announce", filter.origins != old.filter.origins),
             ("protect", filter.protect != old.filter.protect),
             ("ranges", *ranges != old.ranges),
-            ("seed_ranges", *seed_ranges != old.seed_ranges),
+            ("seed_ranges", *seed_ranges != old.seed_ranges && !self.seeds_in_force().is_empty()),
             ("exit_check", *exit_check != old.exit_check),
         ];
         let mut changes: Vec<_> =

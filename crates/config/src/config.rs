@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use neap_api::text::Plain;
 use neap_core::{NodeId, Record, Roles};
-use neap_packet::{Class, Filter, Refusal, Tenant, outwards};
+use neap_packet::{Class, Filter, Refusal, Tenant};
 
 use crate::exit_check::ExitCheck;
 use crate::peer::{Encryption, PeerConfig, PeerKind, Seed};
@@ -59,7 +59,8 @@ pub struct Config {
     pub filter: Filter,
     /// The overlay's address space as it is declared. See [`Self::sealed_ranges`].
     pub ranges: Vec<IpNet>,
-    /// More ranges, which hold only until the node has a policy.
+    /// More ranges, which hold only until the node has a policy that knows it. One inside another is a network of this
+    /// node's, and is left out of that.
     pub seed_ranges: Vec<IpNet>,
     /// What must answer through an exit, for this node to prefer that exit.
     pub exit_check: Vec<ExitCheck>,
@@ -156,14 +157,12 @@ impl Config {
             && !self.policy.as_ref().is_some_and(|policy| policy.nodes.contains_key(&self.id))
     }
 
-    /// The other nodes' prefixes in the policy, but for what the ranges or the networks of this node's addresses already guard.
+    /// The other nodes' prefixes in the policy, but for the single addresses in the networks of this node's own.
     pub fn listed_prefixes(&self) -> impl Iterator<Item = IpNet> {
         let own = BTreeSet::from_iter(self.record().prefixes);
-        let ranges = self.sealed_ranges();
         let is_covered = move |it: &IpNet| {
-            !ranges.is_empty() && outwards(*it).any(|it| ranges.contains(&it))
-                || it.prefix_len() == it.max_prefix_len()
-                    && self.addresses.iter().any(|network| network.contains(it))
+            it.prefix_len() == it.max_prefix_len()
+                && self.addresses.iter().any(|network| network.contains(it))
         };
         let all = self.policy.iter().flat_map(|policy| policy.prefixes()).map(|(_, prefix)| prefix);
         all.filter(move |it| !is_covered(it) && !own.contains(it))

@@ -28,6 +28,7 @@ impl Config {
             ("announce_table", self.announce_table.map(Into::into)),
             ("accept", self.filter.accept.as_deref().map(list)),
             ("protect", Some(list(&self.filter.protect))),
+            ("ranges", Some(list(&self.ranges)).filter(|_| !self.ranges.is_empty())),
             ("table", Some(self.table.into())),
             ("device", Some(self.device.as_str().into())),
             ("peer", Some(peers.into())),

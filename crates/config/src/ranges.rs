@@ -6,7 +6,7 @@ use std::net::{IpAddr, ToSocketAddrs};
 
 use ipnet::IpNet;
 use neap_api::text::Plain;
-use neap_packet::is_default;
+use neap_packet::{closest_around, is_default};
 
 use crate::config::Config;
 use crate::peer::PeerKind;
@@ -16,26 +16,52 @@ use crate::values::{network, routable};
 /// The second has the servers behind systemd's local one.
 const RESOLVERS: [&str; 2] = ["/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"];
 
+/// The networks that lie inside no other, and the rest.
+pub(crate) fn nesting(networks: &[IpNet]) -> (Vec<IpNet>, Vec<IpNet>) {
+    let all = BTreeSet::from_iter(networks.iter().copied());
+    all.iter().partition(|it| it.supernet().and_then(|around| closest_around(&all, around)).is_none())
+}
+
+fn pieces(mut rest: Vec<IpNet>, holes: &[IpNet]) -> BTreeSet<IpNet> {
+    let mut pieces = BTreeSet::new();
+    while let Some(range) = rest.pop() {
+        if holes.iter().any(|hole| hole.contains(&range)) {
+            continue;
+        }
+        match holes.iter().any(|hole| range.contains(hole)) {
+            true => rest.extend(range.subnets(range.prefix_len() + 1).into_iter().flatten()),
+            false => _ = pieces.insert(range),
+        }
+    }
+    pieces
+}
+
 impl Config {
-    /// The ranges, or their pieces around the networks in `protect`.
+    /// The `seed_ranges`, unless the node has a policy that knows it.
+    pub fn seeds_in_force(&self) -> &[IpNet] {
+        if self.policy.is_none() || self.lacks_its_networks() { &self.seed_ranges } else { &[] }
+    }
+
+    /// The ranges in force, as they are written.
+    pub fn declared_ranges(&self) -> BTreeSet<IpNet> {
+        self.ranges.iter().copied().chain(nesting(self.seeds_in_force()).0).collect()
+    }
+
+    /// The ranges in force, or their pieces around the networks in `protect`.
     pub fn sealed_ranges(&self) -> BTreeSet<IpNet> {
-        self.unprotected([&self.ranges[..], &self.seed_ranges].concat())
+        let seeds = if self.seeds_in_force().is_empty() { BTreeSet::new() } else { self.seed_pieces() };
+        &self.unprotected(self.ranges.clone()) | &seeds
+    }
+
+    /// The `seed_ranges`, or their pieces around this node's networks and those in `protect`.
+    pub fn seed_pieces(&self) -> BTreeSet<IpNet> {
+        let (outer, own) = nesting(&self.seed_ranges);
+        pieces(outer, &[&own[..], &self.filter.protect].concat())
     }
 
     /// The networks, or their pieces around those in `protect`.
-    pub fn unprotected(&self, mut rest: Vec<IpNet>) -> BTreeSet<IpNet> {
-        let mut pieces = BTreeSet::new();
-        let protect = &self.filter.protect;
-        while let Some(range) = rest.pop() {
-            if protect.iter().any(|kept| kept.contains(&range)) {
-                continue;
-            }
-            match protect.iter().any(|kept| range.contains(kept)) {
-                true => rest.extend(range.subnets(range.prefix_len() + 1).into_iter().flatten()),
-                false => _ = pieces.insert(range),
-            }
-        }
-        pieces
+    pub fn unprotected(&self, networks: Vec<IpNet>) -> BTreeSet<IpNet> {
+        pieces(networks, &self.filter.protect)
     }
 
     /// Names the peers and name servers that this host finds inside the ranges. It looks up the peers' names.

@@ -107,7 +107,6 @@ impl Settings {
         }
         config.add_classes(&policy.classes);
         config.sealed |= policy.sealed;
-        config.seed_ranges.clear();
         config.ranges.extend(&policy.ranges);
         config.exit_check.extend(policy.exit_check.iter().filter(|_| file.exit_check.is_empty()));
         if let Some(member) = member {

@@ -36,5 +36,6 @@ pub use join::{Args as JoinArgs, join};
 pub use keeper::keep;
 pub use kernel::{guard, refit_guards};
 pub use member::check as check_seat;
+pub use policy_file::in_force;
 pub use run::run;
 pub use swap::lock_memory;

@@ -56,6 +56,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             if let Ok(config) = neap_config::Config::load(&file.config) {
                 neap::check_seat(&config).with_context(|| file.config.display().to_string())?;
                 neap_host::advice(&config).into_iter().flatten().for_each(warn);
+                neap::in_force(config).range_warnings().iter().for_each(warn);
             }
             neap_cli::execute(neap_cli::Command::Check(file))
         }

@@ -42,6 +42,11 @@ pub fn settings(file: Config) -> Settings {
     settings.completed()
 }
 
+/// The configuration that a daemon with this file would start with.
+pub fn in_force(file: Config) -> Arc<Config> {
+    settings(file).in_force
+}
+
 fn is_stored(name: &str) -> bool {
     name.strip_prefix("policy-").is_some_and(|id| id.parse::<u16>().is_ok())
 }

@@ -71,10 +71,13 @@ impl Bypass {
         self.holds(prefix) || within(&self.networks, prefix).next().is_some()
     }
 
-    pub fn mend(&mut self, netlink: &mut Netlink) -> io::Result<()> {
+    /// `device` is the TUN device. The kernel's route into it, for the network of an address, is no way past the overlay.
+    pub fn mend(&mut self, netlink: &mut Netlink, device: u32) -> io::Result<()> {
         let (began, mut host) = (sys::now(), Mirror::default());
         if !self.networks.is_empty() {
-            host.read(netlink, &[MAIN_TABLE].into(), |it| self.overlaps(it.prefix))?;
+            host.read(netlink, &[MAIN_TABLE].into(), |it| {
+                it.interface != Some(device) && self.overlaps(it.prefix)
+            })?;
         }
         let mut alive: Vec<_> = host.routes().filter(|it| it.1).map(|it| it.0).collect();
         alive.sort_by_key(|it| (it.prefix, it.metric, host.position(it)));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use neap_config::Config;
 use neap_core::Record;
-use neap_packet::{Change, Filter};
+use neap_packet::{Change, Declared, Filter};
 
 use crate::interfaces::Interface;
 use crate::memory::Memory;
@@ -78,6 +78,8 @@ pub struct Facts {
     pub on_uplinks: Option<Vec<IpAddr>>,
     /// Where the tunnels of `interface` peers send their outer packets, as far as the kernel tells.
     pub tunnel_ends: Option<Vec<IpAddr>>,
+    /// The ranges, and what they leave to the host.
+    pub declared: Option<Arc<Declared>>,
     /// What to save for [`Inheritance::memory`] and [`Inheritance::guards`].
     pub memory: Option<Memory>,
     pub guards: Option<Vec<IpNet>>,

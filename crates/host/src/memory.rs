@@ -29,6 +29,8 @@ pub struct Memory {
     pub ways: BTreeMap<IpNet, Way>,
     /// Those of them that have been the host's own addresses.
     pub held: BTreeSet<IpNet>,
+    /// Those of them that the host has had one route to as a whole.
+    pub routed_whole: BTreeSet<IpNet>,
     /// What is announced from `announce_table`.
     pub listed: BTreeSet<IpNet>,
 }

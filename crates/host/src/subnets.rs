@@ -337,6 +337,11 @@ impl Subnets {
         self.scope.announce.iter().chain(&self.listed).copied()
     }
 
+    /// See [`neap_packet::Declared::own`].
+    pub fn unrouted(&self) -> BTreeSet<IpNet> {
+        &self.scope.announce - &self.ways.routed_whole
+    }
+
     pub fn suspended(&self) -> Vec<IpNet> {
         self.ways.suspended.iter().chain(&self.dead).copied().collect()
     }

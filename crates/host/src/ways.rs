@@ -29,6 +29,8 @@ pub struct Ways {
     best: BTreeMap<IpNet, Way>,
     /// The networks that have been the host's own addresses.
     held: BTreeSet<IpNet>,
+    /// The networks that the host has had one route to as a whole.
+    pub routed_whole: BTreeSet<IpNet>,
     /// The networks whose addresses are all the host's own now.
     local: BTreeSet<IpNet>,
     pub suspended: BTreeSet<IpNet>,
@@ -37,12 +39,15 @@ pub struct Ways {
 
 impl Ways {
     pub fn recall(memory: &Memory) -> Self {
-        Self { best: memory.ways.clone(), held: memory.held.clone(), ..Self::default() }
+        let (best, held, routed_whole) =
+            (memory.ways.clone(), memory.held.clone(), memory.routed_whole.clone());
+        Self { best, held, routed_whole, ..Self::default() }
     }
 
     pub fn remember(&self, memory: &mut Memory) {
         memory.ways.clone_from(&self.best);
         memory.held.clone_from(&self.held);
+        memory.routed_whole.clone_from(&self.routed_whole);
     }
 
     /// Decides which networks are suspended, given the host's default routes. Returns the parts of the others that
@@ -50,6 +55,7 @@ impl Ways {
     pub fn review(&mut self, networks: &BTreeMap<IpNet, Found>, defaults: &[Route]) -> Vec<IpNet> {
         self.best.retain(|network, _| networks.contains_key(network));
         self.held.retain(|network| networks.contains_key(network));
+        self.routed_whole.retain(|network| networks.contains_key(network));
         self.local.clear();
         let (mut served, mut suspended, mut wayless) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (&network, found) in networks {
@@ -109,6 +115,9 @@ impl Ways {
         let ways = routes().map(rank).chain(is_direct.then_some(Way::Direct));
         if let Some(best) = ways.chain(self.best.get(&network).copied()).max() {
             self.best.insert(network, best);
+        }
+        if routes().any(|route| route.prefix.contains(&network)) {
+            self.routed_whole.insert(network);
         }
         if routes().any(|route| route.table == LOCAL_TABLE) {
             self.held.insert(network);

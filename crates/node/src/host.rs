@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use ipnet::IpNet;
 use neap_host::{Facts, Faults};
-use neap_packet::Change;
+use neap_packet::{Change, Declared};
 
 use crate::context::Outputs;
 use crate::interface::HostRequest;
@@ -21,6 +22,8 @@ pub struct HostView {
     pub tunnel_ends: Vec<IpAddr>,
     /// The prefixes that must not take the host's default route.
     pub guards: Vec<IpNet>,
+    /// See [`Facts::declared`].
+    pub declared: Arc<Declared>,
 }
 
 impl HostView {
@@ -34,6 +37,9 @@ impl HostView {
         }
         if let Some(addresses) = facts.tunnel_ends {
             self.tunnel_ends = addresses;
+        }
+        if let Some(declared) = facts.declared {
+            self.declared = declared;
         }
         if let Some(guards) = facts.guards {
             self.guards = guards;

@@ -22,6 +22,7 @@ mod substitutes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
@@ -35,6 +36,7 @@ pub use self::remembered::{AWAIT, LINGER, Recollection};
 use self::remembered::{NEIGHBOURS_ANSWER, Recall};
 pub use self::substitutes::Choice;
 use crate::anycast::{Anycast, Standing};
+use crate::declared::Declared;
 use crate::filter::{Filter, Refusal, is_default};
 use crate::prefix_table::{Lapse, PrefixTable, Service, Slot};
 
@@ -64,6 +66,7 @@ pub struct Directory {
     listed: BTreeSet<IpNet>,
     /// The lost prefixes inside the ranges, in the order in which their senders are to get errors.
     lingering: VecDeque<(Time, IpNet)>,
+    declared: Arc<Declared>,
     /// The host's own rules for prefixes, which a merged guard must obey too.
     filter: Filter,
     /// How many prefixes there are in `nodes` and `withheld` together.
@@ -114,6 +117,7 @@ impl Directory {
             mergeable: BTreeSet::new(),
             merged: BTreeSet::new(),
             listed: BTreeSet::new(),
+            declared: Arc::default(),
             lingering: VecDeque::new(),
             filter: Filter::default(),
             claims: 0,
@@ -262,6 +266,15 @@ impl Directory {
         self.refiltered = true;
     }
 
+    pub fn set_declared(&mut self, declared: Arc<Declared>) {
+        self.declared = declared;
+    }
+
+    /// Whether a range keeps the prefix off the host's own routes, so that it needs no guard once no node has it.
+    pub fn is_kept_by_range(&self, prefix: IpNet) -> bool {
+        self.table.is_in_range(prefix) && !self.declared.leaves(prefix)
+    }
+
     /// Takes up the anycast addresses of the last run, so that no connection goes to whichever node is heard of first.
     pub fn restore(&mut self, now: Time, saved: &BTreeMap<IpAddr, crate::traffic::SavedAnycast>) {
         for (&address, saved) in saved {
@@ -310,8 +323,10 @@ impl Directory {
         if let Some(record) = record {
             self.drained.extend(record.roles.filter(|roles| roles.drained).map(|_| node));
             self.stopping.extend(record.roles.filter(|roles| roles.stopping).map(|_| node));
+            // A guard that was kept when its prefix was withdrawn stays. The host's ways are not yet known just after a start.
+            let kept = guards.withdrawn.clone();
             guards.hear(record);
-            guards.withdrawn.retain(|&it| !self.table.is_in_range(it));
+            guards.withdrawn.retain(|it| kept.contains(it) || !self.is_kept_by_range(*it));
             roles.extend(guards.prefixes.iter().map(|&prefix| (prefix, Role::Suspended)));
             // Of a prefix that is listed twice, the first place counts.
             let listed = record.prefixes.iter().map(IpNet::trunc).enumerate().rev();

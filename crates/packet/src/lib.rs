@@ -8,6 +8,7 @@ pub mod blocks;
 mod border;
 pub mod bundle;
 mod class;
+mod declared;
 mod directory;
 mod dissect;
 pub mod ecn;
@@ -48,6 +49,7 @@ mod view;
 
 pub use anycast::GRACE as ANYCAST_GRACE;
 pub use class::{Class, ClassId, ClassTotal, Classes, Contradiction, LARGEST_VNI, Match, first_hidden};
+pub use declared::{Declared, closest_around};
 pub use directory::{
     AWAIT, Change, Choice, Conflict, ConflictKind, Directory, Guards, LINGER, RESTARTING, Recollection,
 };

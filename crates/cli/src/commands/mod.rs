@@ -140,7 +140,7 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Check(file) => {
             let config = Config::load(&file.config)?;
-            config.warnings().iter().chain(&config.range_warnings()).for_each(warn);
+            config.warnings().iter().for_each(warn);
             let id = match config.lacks_id() {
                 true if config.is_member() => "from its pool".into(),
                 true => "from the policy".into(),

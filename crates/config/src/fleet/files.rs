@@ -8,6 +8,7 @@ use neap_core::NodeId;
 use toml::{Table, Value};
 
 use super::members::{End, Member};
+use super::ranges::SEEDS;
 use super::signing::Signing;
 use super::tables::{Inventory, Node};
 use crate::config::GENERATED;
@@ -38,12 +39,15 @@ pub fn with_founding_peers(own: &str, directed: &str) -> String {
     [own, if directed.is_empty() { "" } else { FOUNDING }, directed].concat()
 }
 
-/// Whether a node's `old` file is its `own` with founding peers, none of which is revoked. It need not be replaced then.
-pub fn only_adds_founding_peers(old: &str, own: &str, policy: &Policy) -> bool {
+/// The founding peers of a node's `old` file, if none is revoked, and the file otherwise differs from its `own` in
+/// `seed_ranges` at most. They can stay then.
+pub fn lasting_founding_peers<'a>(old: &'a str, own: &str, policy: &Policy) -> Option<&'a str> {
     let is_revoked =
         |text| PublicKey::parse_signed(text).is_some_and(|key| policy.revoked_keys.contains(&key));
-    let peers = old.strip_prefix(own).and_then(|it| it.strip_prefix(FOUNDING));
-    peers.is_some_and(|it| !it.split('"').any(is_revoked))
+    let (old, peers) = old.split_once(FOUNDING)?;
+    let is_kept = |line: &&str| !line.starts_with(SEEDS);
+    let is_alike = old.lines().filter(is_kept).eq(own.lines().filter(is_kept));
+    (is_alike && !peers.split('"').any(is_revoked)).then_some(peers)
 }
 
 impl Inventory {

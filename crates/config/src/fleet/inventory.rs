@@ -150,9 +150,7 @@ impl Source<'_> {
         let nodes = Vec::from_iter(members.iter().zip(claims.iter().map(|it| &it.0)));
         let format = signing.as_ref().map(|it| it.format);
         let pools = self.pools(&inventory, &nodes, &networks, ids, warnings)?;
-        let space =
-            Vec::from_iter(networks.iter().chain(pools.iter().flat_map(|it| &it.may_announce)).copied());
-        let declared = self.declare(&inventory, &space, &nodes, format, &files, &mut texts)?;
+        let declared = self.declare(&inventory, (&networks, &pools), &nodes, format, &mut texts, warnings)?;
         let mut table = claims::table(&networks, &admitted);
         let mut policy = None;
         if let Some((raw, signing)) = inventory.policy.as_ref().zip(signing) {

@@ -72,7 +72,10 @@ impl FileChange {
     /// For a configuration that changes: what a reload would do once the `policy` is in force, or why a restart is needed.
     pub fn reload(&self, policy: Option<&Policy>) -> Option<Result<Vec<String>, String>> {
         let direct = |mut config: Config| {
-            policy.into_iter().for_each(|it| config.follow_directory(it));
+            if let Some(policy) = policy {
+                config.seed_ranges.clear();
+                config.follow_directory(policy);
+            }
             config
         };
         let parse =
@@ -215,8 +218,9 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
     }
     for (name, config) in configs {
         let old = present.remove(&name).map(|old| old.text);
-        let new = match old.as_ref().zip(plan.policy.as_ref()) {
-            Some((old, policy)) if files::only_adds_founding_peers(old, &config, policy) => old.clone(),
+        let both = old.as_ref().zip(plan.policy.as_ref());
+        let new = match both.and_then(|(old, policy)| files::lasting_founding_peers(old, &config, policy)) {
+            Some(peers) => files::with_founding_peers(&config, peers),
             _ if is_founding => files::with_founding_peers(&config, &directed_peers[&name]),
             _ => config,
         };

@@ -117,6 +117,7 @@ impl Kernel {
                 routed: old.routed,
                 on_uplinks: new.on_uplinks.or(old.on_uplinks),
                 tunnel_ends: new.tunnel_ends.or(old.tunnel_ends),
+                declared: new.declared.or(old.declared),
                 memory: new.memory.or(old.memory),
                 guards: new.guards.or(old.guards),
                 ..new

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
 use neap_core::{Span, Time};
-use neap_packet::{Filter, TunnelEnds, is_default};
+use neap_packet::{Declared, Filter, TunnelEnds, is_default};
 use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
@@ -108,6 +108,7 @@ pub struct Reconciler {
     host: Host,
     memory: Memory,
     faults: Faults,
+    declared: Option<Arc<Declared>>,
     /// What the present call will return.
     facts: Facts,
 }
@@ -157,6 +158,10 @@ impl Reconciler {
             }
         }
         self.remember();
+        if self.declared.as_deref() != Some(self.routes.declared()) {
+            self.declared = Some(self.routes.declared().clone().into());
+            self.facts.declared.clone_from(&self.declared);
+        }
         Ok(Facts { faults: self.faults.clone(), ..std::mem::take(&mut self.facts) })
     }
 
@@ -172,7 +177,7 @@ impl Reconciler {
             }
             self.device.await_addresses(now);
         }
-        self.routes.read_shadows(&mut self.requests)?;
+        self.routes.read_hosts_routes(&mut self.requests)?;
         (self.config, self.stale, self.next_sweep) = (new, Stale::ALL, now);
         // The routes, the rules and the seal must fit the host when a reload returns.
         self.steering.rules.end_rest();
@@ -246,9 +251,9 @@ impl Reconciler {
         self.steering.invalidate();
         self.stale.host = true;
         let is_settled = self.interfaces.reload(&mut self.requests)? && self.notices.is_some();
+        self.routes.read_hosts_routes(&mut self.requests)?;
         if self.notices.is_some() {
             self.on_link.invalidate();
-            self.routes.read_shadows(&mut self.requests)?;
         } else {
             self.routes.put_back(&mut self.requests)?;
             self.fence.audit(&mut self.requests)?;
@@ -391,10 +396,11 @@ impl Reconciler {
         if self.stale.fence {
             let expected = self.expected.covered.keys();
             self.routes.set_served(&self.subnets.served.iter().chain(expected).copied().collect());
+            self.routes.set_unrouted(self.subnets.unrouted());
         }
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
-            self.routes.set_ranges(self.config.sealed_ranges(), &mut self.requests)?;
+            self.routes.set_ranges(&self.config, &mut self.requests)?;
             self.routes.sweep(now);
             self.facts.tunnel_ends = Some(self.outer.read(&self.config, &self.interfaces));
             (self.stale.fence, self.stale.memory) = (true, true);
@@ -487,7 +493,7 @@ impl Reconciler {
         }
         // 3. The rules.
         for bypass in [&mut self.bypass, &mut self.outer.bypass].into_iter().filter(|it| now >= it.due) {
-            bypass.mend(&mut self.requests)?;
+            bypass.mend(&mut self.requests, self.device.index)?;
         }
         let has_new_tables = has_new_fence && self.fence.tables() != self.steering.rules.intent.fenced;
         if std::mem::take(&mut self.stale.rules) || has_new_tables || now >= self.steering.due() {
@@ -649,7 +655,7 @@ impl Reconciler {
             memory.in_use = if is_main { BTreeSet::new() } else { self.steering.rules.in_use(&self.config) };
             memory.once_routed.clone_from(&self.seal.once_routed);
             (self.facts.memory, self.facts.guards) =
-                (Some(memory.clone()), Some(self.routes.guards().collect()));
+                (Some(memory.clone()), Some(self.routes.lasting_guards().collect()));
         }
     }
 }

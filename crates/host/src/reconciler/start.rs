@@ -61,9 +61,8 @@ impl Reconciler {
             it.next_look = now;
         }
         it.notices = Some(notices);
-        it.routes.recall(now, &inheritance, &it.config.record().prefixes);
-        it.routes.drop_networks_of(&former);
-        let inherited = it.routes.inherited(&it.config.sealed_ranges());
+        it.recall_routes(now, &inheritance, &former)?;
+        let inherited = it.routes.inherited();
         it.keeps_old_table = inherited.len() > SEALED_AT_ONCE && it.routes.lead_into_device();
         let facts = it.turn(now, true)?;
         it.keeps_old_table = false;
@@ -109,7 +108,8 @@ impl Reconciler {
         if occasion == Occasion::FailedStart && (has_run || !has_guards) {
             return Ok(None);
         }
-        it.routes.recall(now, &inheritance, &it.config.record().prefixes);
+        it.recall_routes(now, &inheritance, &[])?;
+        it.routes.expect_hosts_routes(inheritance.memory.own_ways.routes.iter().map(|it| it.network));
         // The host does not have its own addresses yet either.
         it.backing.inherit(now, it.config.addresses.iter().map(|it| it.addr().into()));
         let covered = inheritance.memory.covered.clone();
@@ -126,6 +126,14 @@ impl Reconciler {
             it.expected.covered = covered;
         }
         Ok(Some(if has_run { it.faults } else { it.turn(now, true)?.faults }))
+    }
+
+    /// Adds the saved prefixes and the ranges to the adopted routes. The device had the `former` addresses.
+    fn recall_routes(&mut self, now: Time, inheritance: &Inheritance, former: &[IpNet]) -> io::Result<()> {
+        let claimed = self.routes.recall(now, inheritance, &self.config.record().prefixes);
+        self.routes.drop_networks_of(former);
+        self.routes.recall_ranges(&self.config, &inheritance.guards, &claimed);
+        self.routes.set_ranges(&self.config, &mut self.requests)
     }
 
     /// Reads back the routes that an earlier run left in the kernel.
@@ -192,6 +200,7 @@ impl Reconciler {
             },
             memory: inheritance.memory.clone(),
             faults: Faults::default(),
+            declared: None,
             facts: Facts::default(),
             config,
             requests,

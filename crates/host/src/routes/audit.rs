@@ -44,8 +44,8 @@ impl Routes {
         if adopt {
             self.adopt(now);
         }
-        if self.has_old_shadows {
-            self.read_shadows(netlink)?;
+        if self.has_old_hosts_routes {
+            self.read_hosts_routes(netlink)?;
         }
         self.dirty.extend(&self.own);
         self.dirty.extend(
@@ -130,20 +130,22 @@ impl Routes {
 
     /// The prefixes of the last run, and whether each led into the device, by its own route or its range's. A range
     /// stands for the prefixes inside it only if none of those is known.
-    pub fn inherited(&self, ranges: &BTreeSet<IpNet>) -> BTreeMap<IpNet, bool> {
+    pub fn inherited(&self) -> BTreeMap<IpNet, bool> {
+        let ranges = &self.declared.pieces;
         let is_mere_cover = |prefix| ranges.contains(&prefix) && self.has_inside(prefix);
-        let prefixes = self.guards().filter(|&it| !is_mere_cover(it));
+        let prefixes = self.lasting_guards().filter(|&it| !is_mere_cover(it));
         let covers = |it: IpNet| ranges.contains(&it) && self.awaited.contains_key(&it);
         let led_in = |prefix| self.awaited.contains_key(&prefix) || self.known_outwards(prefix).any(covers);
         prefixes.map(|prefix| (prefix, led_in(prefix))).collect()
     }
 
-    /// Adds the prefixes that an earlier run saved to those whose routes the kernel still has.
-    pub fn recall(&mut self, now: Time, inheritance: &Inheritance, announced: &[IpNet]) {
+    /// Adds the prefixes that an earlier run saved to those whose routes the kernel still has. Returns those that are
+    /// known to be other nodes'.
+    pub fn recall(&mut self, now: Time, inheritance: &Inheritance, announced: &[IpNet]) -> BTreeSet<IpNet> {
         // The list of guards may be a few seconds behind those of the nodes, which also have what this node shares.
         let ours: BTreeSet<_> = announced.iter().chain(&inheritance.memory.listed).collect();
-        let theirs = inheritance.claimed.iter().copied();
-        let saved = inheritance.guards.iter().copied().chain(theirs.filter(|it| !ours.contains(it)));
+        let theirs = BTreeSet::from_iter(inheritance.claimed.iter().copied().filter(|it| !ours.contains(it)));
+        let saved = inheritance.guards.iter().chain(&theirs);
         let saved: BTreeSet<_> = saved.map(|it| it.trunc()).filter(|it| !self.own.contains(it)).collect();
         self.returning.clone_from(&inheritance.memory.returning);
         for &prefix in &saved {
@@ -165,6 +167,7 @@ impl Routes {
             }
         }
         self.dirty.extend(self.wanted.keys());
+        theirs
     }
 
     /// The guard of a former address's network goes with the address.

@@ -9,11 +9,12 @@
 //!
 //! Adding a route takes a lock that all namespaces share, so hundreds of daemons on one machine cannot each add
 //! thousands. In the main table, a declared range's pair of routes therefore covers the prefixes inside it. Outside the
-//! ranges of a large network, a whole block of hosts' addresses shares one pair.
+//! ranges of a large network, a whole block of hosts' addresses shares one pair. Only a running daemon can tell when a
+//! route of the host's ends a range's cover, so at a boot each prefix has its own guard.
 
 mod audit;
 mod message;
-mod shadows;
+mod ranges;
 #[cfg(test)]
 mod tests;
 
@@ -26,7 +27,8 @@ use ipnet::IpNet;
 use neap_config::MAIN_TABLE;
 use neap_core::{Span, Time};
 use neap_packet::{
-    AWAIT, Change, Filter, LINGER, RateLimit, Refusal, TunnelEnds, is_default, longest_default,
+    AWAIT, Change, Declared, Filter, LINGER, RateLimit, Refusal, TunnelEnds, closest_around, is_default,
+    longest_default,
 };
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
@@ -70,13 +72,13 @@ pub struct Routes {
     device: u32,
     table: u32,
     wanted: BTreeMap<IpNet, Want>,
-    /// The declared ranges. Each is wanted whatever the nodes announce.
-    ranges: BTreeSet<IpNet>,
-    /// Those of them whose routes stand for the prefixes inside them.
+    /// Each of its pieces is wanted, whatever the nodes announce.
+    declared: Declared,
+    /// The pieces that hold only until the node has a policy.
+    seeds: BTreeSet<IpNet>,
+    /// The pieces whose routes stand for the prefixes inside them.
     covering: BTreeSet<IpNet>,
-    /// See [`shadows`].
-    shadows: BTreeSet<IpNet>,
-    has_old_shadows: bool,
+    has_old_hosts_routes: bool,
     /// The networks of the device's addresses. The kernel routes them into it, and they need only a guard.
     own: BTreeSet<IpNet>,
     /// The device's addresses, in the order of their fitness to be a route's source.
@@ -86,7 +88,10 @@ pub struct Routes {
     /// But for these prefixes, which are known not to be in those networks.
     pub returning: BTreeSet<IpNet>,
     /// The prefixes around those networks that are longer than the host's own route to them. No route may be there.
+    around_served: BTreeSet<IpNet>,
+    /// Those, and the same for the ways that the ranges leave to the host.
     split: BTreeSet<IpNet>,
+    is_split_stale: bool,
     /// The prefixes that have only just become unreachable, and until when nothing else gets their packets.
     awaited: BTreeMap<IpNet, Time>,
     next_release: Time,
@@ -117,17 +122,6 @@ pub struct Routes {
     complaints: Option<RateLimit>,
     /// The routes into the device are to be [`Kind::Unlearned`].
     is_unlearned: bool,
-}
-
-/// The longest member of the set that contains the prefix.
-fn closest_around(set: &BTreeSet<IpNet>, mut prefix: IpNet) -> Option<IpNet> {
-    loop {
-        let previous = *set.range(..=prefix).next_back()?;
-        if previous.contains(&prefix) {
-            return Some(previous);
-        }
-        prefix = outwards(prefix).find(|around| *around < previous)?;
-    }
 }
 
 impl Routes {
@@ -173,6 +167,7 @@ impl Routes {
     }
 
     pub fn set(&mut self, now: Time, prefix: IpNet, change: Change) {
+        let is_range = self.declared.pieces.contains(&prefix);
         match (change, self.wanted.get(&prefix)) {
             (Change::Remote, _) => self.wanted.insert(prefix, Want::Routed),
             (Change::Unreachable, None | Some(Want::Routed)) => {
@@ -182,10 +177,13 @@ impl Routes {
             (Change::Unreachable, Some(Want::Suspended)) => self.wanted.insert(prefix, Want::Guarded(now)),
             (Change::Unreachable, _) => return,
             (Change::Suspended, _) => self.wanted.insert(prefix, Want::Suspended),
-            (Change::Gone, _) if self.ranges.contains(&prefix) => self.wanted.insert(prefix, Want::Suspended),
+            (Change::Gone, _) if is_range => self.wanted.insert(prefix, Want::Suspended),
             (Change::Gone, _) => self.wanted.remove(&prefix),
         };
+        // A range that the node has inherited counts as unreachable there, though no node has it.
         if change != Change::Unreachable {
+            let bare = &mut self.declared.bare;
+            _ = if change == Change::Gone && is_range { bare.insert(prefix) } else { bare.remove(&prefix) };
             self.awaited.remove(&prefix);
         }
         self.touch(prefix);
@@ -195,47 +193,25 @@ impl Routes {
         }
     }
 
-    /// One that is no longer among them stays, as any prefix does, until it is [gone](Change::Gone).
-    pub fn set_ranges(&mut self, ranges: BTreeSet<IpNet>, netlink: &mut Netlink) -> io::Result<()> {
-        match ranges == self.ranges {
-            true => Ok(()),
-            false => {
-                self.declare(ranges);
-                self.read_shadows(netlink)
-            }
-        }
-    }
-
-    fn declare(&mut self, ranges: BTreeSet<IpNet>) {
-        let changed = &ranges ^ &self.ranges;
-        self.ranges = ranges;
-        for range in changed {
-            self.wanted.entry(range).or_insert(Want::Suspended);
-            self.touch_all(range);
-        }
-    }
-
-    pub fn is_in_range(&self, prefix: IpNet) -> bool {
-        closest_around(&self.ranges, prefix).is_some()
-    }
-
     /// The range whose routes stand for the prefix's own.
     fn cover(&self, prefix: IpNet) -> Option<IpNet> {
         let range =
-            closest_around(&self.ranges, prefix).filter(|it| *it != prefix && self.covering.contains(it))?;
-        let is_hosts = |set| closest_around(set, prefix).is_some_and(|it| range.contains(&it));
-        (!is_hosts(&self.shadows) && !is_hosts(&self.served)).then_some(range)
+            self.declared.guard_of(prefix).filter(|it| *it != prefix && self.covering.contains(it))?;
+        (!closest_around(&self.served, prefix).is_some_and(|it| range.contains(&it))).then_some(range)
     }
 
     /// Whether the prefix is a range that leads into the device even while nothing in it is reachable. Another daemon that
     /// reads a table of its own must not take that for a way there.
     fn draws_all(&self, prefix: IpNet) -> bool {
-        self.table == MAIN_TABLE && self.ranges.contains(&prefix)
+        self.table == MAIN_TABLE && self.declared.pieces.contains(&prefix)
     }
 
     /// Starts or ends a range's cover. Its routes stay until the prefixes inside it have theirs.
     fn review_cover(&mut self, range: IpNet) {
-        let covers = self.draws_all(range) && !self.split.contains(&range) && self.wants_whole(range).0;
+        let covers = self.device != 0
+            && self.draws_all(range)
+            && !self.split.contains(&range)
+            && self.wants_whole(range).0;
         let has_changed = if covers { self.covering.insert(range) } else { self.covering.remove(&range) };
         if has_changed {
             self.dirty.extend(Vec::from_iter(self.members(range)));
@@ -270,7 +246,7 @@ impl Routes {
         self.wanted.get(&prefix).filter(|&&want| want != Want::Routed)?;
         let attached = || self.attached().iter().any(|it| it.contains(&prefix)).then_some(Refusal::Attached);
         match self.filters.1.check(prefix).err()? {
-            _ if self.ranges.contains(&prefix) => attached(),
+            _ if self.declared.pieces.contains(&prefix) => attached(),
             // Only the tunnels pass a range by, wherever their ends are.
             Refusal::Endpoint if self.is_in_range(prefix) => None,
             Refusal::Endpoint if self.reached.pass(prefix) => None,
@@ -333,6 +309,7 @@ impl Routes {
 
     /// Marks the prefix, and those inside it whose routes depend on it.
     fn touch(&mut self, prefix: IpNet) {
+        self.is_split_stale = true;
         if self.refusal(prefix) == Some(Refusal::Endpoint) {
             self.sieved.insert(prefix);
         }
@@ -343,7 +320,9 @@ impl Routes {
     /// Marks the prefix, and all inside it.
     fn touch_all(&mut self, prefix: IpNet) {
         self.touch(prefix);
-        self.dirty.extend(Vec::from_iter(self.members(prefix)));
+        let last = IpNet::from(prefix.broadcast());
+        let pieces = self.split.range(prefix..=last).copied();
+        self.dirty.extend(Vec::from_iter(self.members(prefix).chain(pieces)));
     }
 
     /// Those that are `unfit` are the last choice for a source.
@@ -388,14 +367,18 @@ impl Routes {
         before.symmetric_difference(served).for_each(|&prefix| self.touch_all(prefix));
     }
 
-    /// The networks behind this node that lie inside another node's prefix, or inside the network of one of its addresses.
+    /// The networks behind this node that lie inside another node's prefix or the network of one of its addresses, or in a range.
     pub fn covered_networks(&self) -> Vec<IpNet> {
         let is_covered = |network| {
             outwards(network)
                 .skip(1)
                 .any(|it| !is_default(it) && self.wanted.contains_key(&it) || self.own.contains(&it))
         };
-        self.served.iter().copied().filter(|&network| is_covered(network)).collect()
+        self.served
+            .iter()
+            .copied()
+            .filter(|&network| is_covered(network) || self.is_in_range(network))
+            .collect()
     }
 
     /// The host's LANs that a wider prefix would hide in a table of the operator's, which the host looks in for the
@@ -427,7 +410,14 @@ impl Routes {
         let around = |(network, way)| {
             outwards(network).skip(1).take_while(move |&it| it.prefix_len() > way && !is_default(it))
         };
-        let before = std::mem::replace(&mut self.split, networks.flat_map(around).collect());
+        self.around_served = networks.flat_map(around).collect();
+        self.review_split();
+    }
+
+    fn review_split(&mut self) {
+        self.is_split_stale = false;
+        let split = &self.around_served | &self.around_hosts_ways();
+        let before = std::mem::replace(&mut self.split, split);
         for prefix in &before ^ &self.split {
             self.dirty.extend(halves(prefix).chain([prefix]));
             if self.split.contains(&prefix) && self.is_guarded(prefix) {
@@ -466,15 +456,17 @@ impl Routes {
     /// The prefixes that belong under the seal. Left out are the default routes, and what the host's own default route
     /// is meant to take: a prefix in which it reaches a peer, and one that is left to a network in `via_default`.
     pub fn standings(&self, via_default: &BTreeSet<IpNet>) -> impl Iterator<Item = (IpNet, Standing)> {
-        self.guards().filter(|&it| !is_default(it) && self.cover(it).is_none()).filter_map(|prefix| {
-            let is_behind_default = via_default.iter().any(|it| it.contains(&prefix));
-            match self.refusal(prefix) {
-                Some(Refusal::Attached) if self.filters.1.check(prefix) == Err(Refusal::Endpoint) => None,
-                Some(Refusal::Endpoint) => Some((prefix, Standing::AroundPeer)),
-                _ if is_behind_default && !self.wants_whole(prefix).0 => None,
-                _ => Some((prefix, Standing::Sealed)),
-            }
-        })
+        let standings =
+            self.guards().filter(|&it| !is_default(it) && self.cover(it).is_none()).filter_map(|prefix| {
+                let is_behind_default = via_default.iter().any(|it| it.contains(&prefix));
+                match self.refusal(prefix) {
+                    Some(Refusal::Attached) if self.filters.1.check(prefix) == Err(Refusal::Endpoint) => None,
+                    Some(Refusal::Endpoint) => Some((prefix, Standing::AroundPeer)),
+                    _ if is_behind_default && !self.wants_whole(prefix).0 => None,
+                    _ => Some((prefix, Standing::Sealed)),
+                }
+            });
+        standings.flat_map(|(prefix, standing)| self.sealed_parts(prefix).map(move |part| (part, standing)))
     }
 
     /// The networks on the host's other interfaces.
@@ -546,7 +538,7 @@ impl Routes {
         if self.is_whole(block) {
             // A guard that an earlier run left for the block would otherwise outlast a member that is forgotten.
             if matches!(self.wanted.get(&block), Some(Want::Guarded(_) | Want::Lingering(_)))
-                && !self.ranges.contains(&block)
+                && !self.declared.pieces.contains(&block)
             {
                 self.wanted.remove(&block);
                 self.touch(block);
@@ -586,7 +578,8 @@ impl Routes {
     fn whole_of(&self, prefix: IpNet) -> IpNet {
         let wholes = outwards(prefix).skip(1).take_while(|it| self.split.contains(it));
         let candidates = [prefix].into_iter().chain(wholes).take_while(|it| !self.served.contains(it));
-        let theirs = candidates.clone().find(|it| self.wanted.contains_key(it) || self.blocks.contains(it));
+        let asks = |it: &IpNet| self.has(*it) && !self.is_left_by(*it, prefix) || self.blocks.contains(it);
+        let theirs = candidates.clone().find(asks);
         let own = candidates.clone().find(|it| self.own.contains(it));
         theirs.filter(|&it| own.is_none() || it == prefix || self.wants_whole(it).0).or(own).unwrap_or(prefix)
     }
@@ -612,6 +605,7 @@ impl Routes {
     fn wants_whole(&self, prefix: IpNet) -> (bool, bool) {
         match self.wanted.get(&prefix) {
             None => (self.own.contains(&prefix), false),
+            Some(_) if self.is_left_by(prefix, prefix) => (self.own.contains(&prefix), false),
             Some(_) if self.lacks_source(prefix) => (true, false),
             Some(Want::Routed) => (true, true),
             Some(_) if self.is_sieved(prefix) => (self.table != MAIN_TABLE, false),
@@ -637,19 +631,21 @@ impl Routes {
         }
     }
 
-    /// As [`outwards`], but it skips most prefixes that are not wanted, served or a shadow. An IPv6 address has 128 around it, and
+    /// As [`outwards`], but it skips most prefixes that are not wanted or served. An IPv6 address has 128 around it, and
     /// a daemon that starts looks around every prefix that it has saved. A prefix sorts before all that lie inside it.
     fn known_outwards(&self, prefix: IpNet) -> impl Iterator<Item = IpNet> {
         std::iter::successors(Some(prefix), |&inner| {
             let wanted = self.wanted.range(..inner).next_back().map(|it| it.0);
-            let previous = [&self.served, &self.shadows].map(|it| it.range(..inner).next_back());
-            let previous = previous.into_iter().fold(wanted, Option::max)?;
+            let previous = wanted.max(self.served.range(..inner).next_back())?;
             outwards(inner).find(|around| around <= previous)
         })
     }
 
     /// The next batch: the prefixes that it settles, and the routes to add or remove for them, in order.
     fn plan(&mut self) -> (Vec<IpNet>, Vec<Step>) {
+        if self.is_split_stale {
+            self.review_split();
+        }
         if self.dirty.is_empty() {
             self.dirty.append(&mut self.broken);
         }

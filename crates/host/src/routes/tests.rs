@@ -79,13 +79,13 @@ fn the_last_runs_prefixes_have_led_into_the_device_if_their_range_has() {
     let (range, outside) = (IpNet::new_assert(host(0).addr(), 26), host(200));
     for has_route in [true, false] {
         let mut routes = Routes::new(1, MAIN_TABLE);
-        routes.declare([range].into());
+        routes.declare([range].into(), [range].into(), BTreeSet::new());
         if has_route {
             routes.await_node(at(0), range);
         }
         let claimed = [host(2), outside].into_iter().collect();
         routes.recall(at(0), &crate::Inheritance { claimed, ..Default::default() }, &[]);
-        assert_eq!(routes.inherited(&[range].into()), [(host(2), has_route), (outside, false)].into());
+        assert_eq!(routes.inherited(), [(host(2), has_route), (outside, false)].into());
     }
 }
 
@@ -181,10 +181,10 @@ proptest! {
         steps in prop::collection::vec((0_u8..64, 26_u8..=32, 0..8_usize), 1..40)
     ) {
         let (range, mut routes) = (IpNet::new_assert(host(0).addr(), 26), Routes::new(1, MAIN_TABLE));
-        routes.declare([range].into());
+        routes.declare([range].into(), [range].into(), BTreeSet::new());
         let mut kernel = BTreeSet::new();
         let is_drawn = |routes: &Routes, kernel: &BTreeSet<_>, prefix: IpNet| {
-            let first = outwards(prefix).find(|&it| routes.shadows.contains(&it) || kernel.contains(&(it, Kind::Guard(0))));
+            let first = outwards(prefix).find(|&it| routes.declared.routes.contains(&it) || kernel.contains(&(it, Kind::Guard(0))));
             first.is_some_and(|it| kernel.contains(&(it, Kind::Device(0))) || kernel.contains(&(it, Kind::Borrowed(0))))
         };
         for (second, (number, length, step)) in (2..).step_by(6).zip(steps) {
@@ -194,8 +194,11 @@ proptest! {
             let before = live(&routes);
             match step {
                 ..6 => routes.set(at(second), prefix, changes[step]),
-                6 if routes.shadows.insert(prefix) => routes.touch_all(prefix),
-                _ => routes.declare(&BTreeSet::from([range]) - &routes.ranges),
+                6 if routes.declared.routes.insert(prefix) => routes.touch_all(prefix),
+                _ => {
+                    let ranges = &BTreeSet::from([range]) - &routes.declared.ranges;
+                    routes.declare(ranges.clone(), ranges, BTreeSet::new());
+                }
             }
             routes.sweep(at(second));
             let staying = Vec::from_iter((&before & &live(&routes)).into_iter().filter(|&it| is_drawn(&routes, &kernel, it)));
@@ -206,8 +209,8 @@ proptest! {
                 }
             }
             prop_assert!(live(&routes).into_iter().all(|it| is_drawn(&routes, &kernel, it) && routes.is_routed(it)));
-            if !routes.ranges.is_empty() {
-                let is_needed = |prefix| prefix == range || outwards(prefix).any(|it| routes.shadows.contains(&it));
+            if !routes.declared.ranges.is_empty() {
+                let is_needed = |prefix| prefix == range || outwards(prefix).any(|it| routes.declared.routes.contains(&it));
                 prop_assert!(kernel.contains(&(range, Kind::Guard(0))) && kernel.iter().all(|it| is_needed(it.0)));
             }
         }

@@ -91,6 +91,8 @@ impl Overlay {
             direct: direct.chain(&memory.listed).copied().filter(is_network).collect(),
             is_in_main_table: config.table == MAIN_TABLE,
             via_default: config.announce_via_default.iter().copied().filter(is_network).collect(),
+            ranges: routes.declared().ranges.clone(),
+            for_ranges: routes.sealed_for_ranges(),
             peers: routes.endpoints().clone(),
             tunnels: config.peers.iter().filter_map(|peer| Some(peer.interface()?.to_owned())).collect(),
             ..Self::default()

@@ -1,10 +1,10 @@
 //! Decides which destinations are sealed, and by which ways packets for them may still leave. Nothing here does I/O.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_packet::is_default;
+use neap_packet::{closest_around, is_default};
 
 use crate::memory::{OwnRoute, OwnWays};
 use crate::prefix::{outwards, within, without};
@@ -18,6 +18,10 @@ const MAX_BARRIERS: usize = 16;
 pub struct Overlay {
     /// Other nodes' prefixes, the node's own addresses with their networks, and what it shares with other nodes.
     pub sealed: BTreeSet<IpNet>,
+    /// The ranges as they are written.
+    pub ranges: BTreeSet<IpNet>,
+    /// The sealed prefixes that only a range asks for, each with that range.
+    pub for_ranges: BTreeMap<IpNet, IpNet>,
     /// Other nodes' prefixes that an encrypted peer is in. The host itself must still answer callers from there, so
     /// these are sealed only for what it forwards.
     pub around_peers: BTreeSet<IpNet>,
@@ -101,11 +105,8 @@ impl Overlay {
         let elsewhere =
             self.elsewhere(routes.iter().filter(|it| it.is_main && !is_upstream(it)).map(|it| it.prefix));
         for route in routes.into_iter().filter(|it| !ways.exempt.contains(it.interface)) {
-            let mut networks = if route.is_main && self.is_in_main_table && !self.covers(route.prefix) {
-                within(&self.announced, route.prefix).chain(within(&self.attached, route.prefix)).collect()
-            } else {
-                vec![route.prefix]
-            };
+            let is_rival = route.is_main && self.is_in_main_table;
+            let mut networks = if is_rival { self.won_by(route.prefix) } else { vec![route.prefix] };
             if is_upstream(route) {
                 let holes: BTreeSet<_> =
                     within(&elsewhere, route.prefix).filter(|&it| it != route.prefix).collect();
@@ -117,6 +118,24 @@ impl Overlay {
             ways.routes.extend(networks.into_iter().filter(|&network| self.overlaps(network)).map(own));
         }
         ways
+    }
+
+    /// What a route of the host's leads to, if it is in the same table as the overlay's. It wins over a prefix or a range
+    /// around it. It loses to the prefixes inside it, except in this node's own networks.
+    fn won_by(&self, route: IpNet) -> Vec<IpNet> {
+        let is_covered = self.covers(route) || closest_around(&self.ranges, route).is_some();
+        let own = [&self.announced, &self.attached];
+        if is_covered && own.iter().any(|it| closest_around(it, route).is_some()) {
+            return vec![route];
+        }
+        let mut won = Vec::from_iter(own.into_iter().flat_map(|it| within(it, route)));
+        if is_covered {
+            let beats =
+                |it: &IpNet| *it != route && !self.for_ranges.get(it).is_some_and(|it| it.contains(&route));
+            let longer = within(&self.sealed, route).chain(within(&self.around_peers, route)).filter(beats);
+            won.extend(without(&[route].into(), &longer.collect()));
+        }
+        won
     }
 
     /// The sealed addresses that the host reaches by a router. The seal lets them go to a new router too, which it cannot

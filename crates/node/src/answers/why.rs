@@ -246,7 +246,10 @@ impl View<'_> {
             .iter()
             .chain(&ranges)
             .chain(&self.cx.config.addresses)
-            .filter(|it| it.contains(&address));
+            .filter(|it| it.contains(&address))
+            .filter(|it| {
+                !(self.host.declared.bare.contains(it) && self.host.declared.leaves(address.into()))
+            });
         let (lifted, kept): (Vec<IpNet>, Vec<_>) =
             guards.partition(|&it| !ranges.contains(it) && self.prefixes.is_left_to_host(*it));
         let is_guarded =

@@ -198,7 +198,7 @@ impl Endpoints {
             guarded.retain(|&it| !is_default(it) && !directory.is_served(it));
         }
         // A seed is no peer yet, and its name may lead anywhere.
-        guarded.extend(&cx.config.seed_ranges);
+        guarded.extend(cx.config.seeds_in_force());
         // It must stay callable even inside a network that the overlay has, which it may well announce itself.
         let seeds = cx.config.seeds.iter().flatten().filter_map(|it| Some(it.endpoint.literal()?.ip()));
         let seeds = seeds.chain(peers.seed_addresses.iter().copied());

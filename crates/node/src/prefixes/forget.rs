@@ -25,6 +25,9 @@ impl Prefixes {
         let ranges = cx.config.sealed_ranges();
         let pieces = cx.config.unprotected(prefix.into_iter().collect());
         let range = pieces.iter().find_map(|piece| ranges.iter().find(|it| it.contains(piece)));
+        // A withdrawn prefix has a guard of its own where the range leaves it to the host.
+        let has_own_guard = |it: IpNet| self.directory.remembers(it) && host.declared.leaves(it);
+        let range = range.filter(|_| !prefix.is_some_and(has_own_guard));
         let result = match (&self.nodes_called(cx, what)[..], prefix) {
             (&[node], _) => self.forget_node(cx, now, node),
             ([a, b, ..], _) => Err(format!("may be node {a} or node {b}; give an id or a prefix")),
@@ -73,7 +76,7 @@ impl Prefixes {
         let count = prefixes.len();
         tracing::info!("forgetting {}, with {count} prefixes, at the operator's request", Plain(what));
         host.change_routes(&mut cx.out, prefixes.iter().map(|&prefix| (prefix, Change::Gone)).collect());
-        listed.extend(prefixes.extract_if(.., |it| self.directory.table().is_in_range(*it)));
+        listed.extend(prefixes.extract_if(.., |it| self.directory.is_kept_by_range(*it)));
         Forgotten { prefixes, listed, shared }
     }
 

@@ -230,8 +230,9 @@ impl Prefixes {
         self.set_filter(cx, now, Filter { endpoints: self.filter.endpoints.clone(), ..filter });
     }
 
-    /// Follows the encrypted peers' addresses.
+    /// Follows the encrypted peers' addresses, and the host's own ways inside the ranges.
     pub fn follow_tunnels(&mut self, cx: &mut Context, now: Time, peers: &Peers, host: &HostView) {
+        self.directory.set_declared(host.declared.clone());
         for node in
             self.endpoints.review(cx, now, peers, &self.filter, &self.directory, &host.faults.suspended)
         {

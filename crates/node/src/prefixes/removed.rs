@@ -2,7 +2,10 @@
 //!
 //! That follows from the policy in force alone, so it also holds on a node that was away while the other was removed.
 
+use std::collections::BTreeSet;
+
 use neap_core::{NodeId, Time};
+use neap_packet::Guards;
 
 use super::Prefixes;
 use crate::context::Context;
@@ -25,7 +28,7 @@ impl Prefixes {
         let name = cx.trusted_record(node).map(|it| &it.name).filter(|_| cx.pool_of(node).is_some());
         let is_new = name.zip(self.directory.guards(node)).is_some_and(|(name, guards)| *name != guards.name);
         if cx.is_vacant(node) || is_new {
-            self.lift_guards_in_ranges(cx, node);
+            self.lift_guards_in_ranges(node);
             self.known.end_claims(node);
         }
         if cx.is_vacant(node) {
@@ -35,9 +38,10 @@ impl Prefixes {
         }
     }
 
-    fn lift_guards_in_ranges(&mut self, cx: &Context, node: NodeId) {
-        let ranges = cx.config.sealed_ranges();
-        self.directory.forget(node, |prefix| ranges.iter().any(|range| range.contains(&prefix)));
+    fn lift_guards_in_ranges(&mut self, node: NodeId) {
+        let guards = self.directory.guards(node).into_iter().flat_map(Guards::all);
+        let needless = BTreeSet::from_iter(guards.filter(|&it| self.directory.is_kept_by_range(it)));
+        self.directory.forget(node, |prefix| needless.contains(&prefix));
     }
 
     /// Only their guards outside the ranges stay, as nothing else keeps that traffic off the default route.
@@ -45,7 +49,7 @@ impl Prefixes {
         let lost = self.known.all().iter().filter(|(_, known)| known.unreachable).map(|(&node, _)| node);
         let left = lost.filter(|&node| is_unlisted(cx, node) && !self.forgotten.contains(&node));
         for node in Vec::from_iter(left.filter(|node| !cx.routed.contains(node))) {
-            self.lift_guards_in_ranges(cx, node);
+            self.lift_guards_in_ranges(node);
             self.forgotten.insert(node);
             self.known.end_claims(node);
             self.read_record(cx, now, node);
