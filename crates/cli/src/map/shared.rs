@@ -231,7 +231,7 @@ pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> 
         partners.entry(it.from_id).or_default();
     }
     let live = map.nodes.iter().filter(|it| it.state != NodeState::Unreachable);
-    let mut partners = Vec::from_iter(live.filter_map(|it| Some((it.id, *partners.get(&it.id)?))));
+    let mut partners = Vec::from_iter(live.clone().filter_map(|it| Some((it.id, *partners.get(&it.id)?))));
     partners.sort_by(|a, b| b.1.total_cmp(&a.1));
     let (mut demands, mut check) = (Vec::new(), Check::default());
     let unasked = partners.split_off(partners.len().min(MOST_ASKED));
@@ -243,7 +243,10 @@ pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> 
             .map(|sum| format!("{} with {} further nodes is not counted", mbit(Some(sum)), unasked.len())),
     );
     let (replies, mut choice) = (replies(daemon, map, [me], &mut check), Choice::new(map, &Drain::Node(me)));
-    let asked = partners.iter().map(|it| it.0);
+    // Only a client knows whether another exit passes its checks, and a quiet one is on no map.
+    let has_rival_exit = shared.prefixes.iter().copied().any(is_default);
+    let possible_clients = live.map(|it| it.id).filter(|&id| has_rival_exit && id != me);
+    let asked = BTreeSet::from_iter(partners.iter().map(|it| it.0).chain(possible_clients));
     let answers = check.ask::<Vec<Heir>>(daemon, map, asked, &Errand::Heirs { node: me }, WHERE_TO);
     // An exit that has been forgotten here is retired, though its clients may still remember it.
     let known: BTreeSet<u16> = control::ask_node(daemon, None, Errand::Known).unwrap_or_default();

@@ -111,3 +111,74 @@ fn the_drain_of_an_exit_is_unsafe_while_a_quiet_client_finds_that_the_other_fail
     let (verdict, words) = network.verdict(2, "drain");
     assert!(verdict == Verdict::Unsafe && words.contains("node1 and 0.0.0.0/0 has no other node"), "{words}");
 }
+
+#[test]
+fn so_is_one_whose_client_has_sent_nothing_for_minutes() {
+    let mut network = with_two_exits();
+    network.plug_delayed(&[(2, 3, 40)]);
+    [2, 3].into_iter().for_each(|exit| network.reload(exit));
+    set_way(&mut network, 3, TARGETS[0], 0.0);
+    network.run_for(Span::secs(120));
+    assert_eq!(network.verdict(2, "drain").0, Verdict::Unsafe);
+}
+
+fn set_exit(network: &mut Network, exit: usize, share: f64) {
+    TARGETS.into_iter().for_each(|target| set_way(network, exit, target, share));
+}
+
+#[test]
+fn a_dead_exit_is_left_for_a_standby_that_misses_a_target_or_loses_some_answers() {
+    for (shares, seconds) in [([0.0, 1.0], 5), ([0.7, 0.7], 10)] {
+        let mut network = with_two_exits();
+        TARGETS.into_iter().zip(shares).for_each(|(target, share)| set_way(&mut network, 3, target, share));
+        assert!(stays_at(&mut network, 2, 30));
+        set_exit(&mut network, 2, 0.0);
+        network.run_for(Span::secs(seconds));
+        assert!(stays_at(&mut network, 3, 90), "{shares:?}");
+    }
+}
+
+#[test]
+fn an_exit_that_dies_just_after_it_was_taken_is_left_within_ten_seconds() {
+    let mut network = with_two_exits();
+    set_exit(&mut network, 2, 0.0);
+    network.until("it leaves", |it| exits(it) == [3; 2]);
+    set_exit(&mut network, 2, 1.0);
+    assert!(stays_at(&mut network, 3, 15));
+    set_exit(&mut network, 3, 0.0);
+    network.run_for(Span::secs(10));
+    assert_eq!(exits(&network), [2; 2]);
+}
+
+#[test]
+fn a_client_whose_own_load_fills_each_exit_changes_at_most_once_a_minute() {
+    let (mut network, mut changes) = (with_two_exits(), Vec::new());
+    for tenth in 0..3000 {
+        let in_use = exits(&network)[0];
+        set_exit(&mut network, in_use, 0.3);
+        set_exit(&mut network, 5 - in_use, 1.0);
+        network.run_for(Span::millis(100));
+        changes.extend((exits(&network)[0] != in_use).then_some(tenth));
+    }
+    assert!(changes.windows(2).all(|it| it[1] - it[0] >= 599), "{changes:?}");
+}
+
+#[test]
+fn nothing_moves_for_a_target_that_loses_most_probes_through_every_exit() {
+    let mut network = with_two_exits();
+    [2, 3].into_iter().for_each(|exit| set_exit(&mut network, exit, 0.3));
+    assert!(stays_at(&mut network, 2, 300));
+}
+
+#[test]
+fn a_failure_is_remembered_while_its_exit_withdraws() {
+    let mut network = with_two_exits();
+    set_exit(&mut network, 2, 0.0);
+    network.until("it leaves", |it| exits(it) == [3; 2]);
+    let announcing = network[2].config.clone();
+    for config in [announcing.replace("'0.0.0.0/0', '::/0'", ""), announcing].into_iter().cycle().take(6) {
+        network[2].config = config;
+        network.reload(2);
+        assert!(stays_at(&mut network, 3, 20));
+    }
+}

@@ -23,6 +23,11 @@ impl Directory {
         self.shared_defaults(address).filter(|it| !it.may_serve(self.me)).flat_map(Entry::eligible)
     }
 
+    /// Whether the node announces a default route around the address.
+    pub fn is_exit_for(&self, node: NodeId, address: IpAddr) -> bool {
+        self.prefixes(node).iter().any(|&it| is_default(it) && it.contains(&address))
+    }
+
     /// Whether the node has been chosen among the exits for this address.
     pub fn is_exit_in_use(&self, node: NodeId, address: IpAddr) -> bool {
         self.shared_defaults(address).any(|it| it.chosen == Some(node))

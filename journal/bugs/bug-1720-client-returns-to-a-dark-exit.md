@@ -1,0 +1,13 @@
+# Bug 1720: a client returned to a dark exit that announced again
+
+**Found by** a Claude model's check of the edge of 0.5.0.
+
+**How it showed.** It lost calls each time that the exit's default route came back.
+
+**Cause.** The verdicts were dropped with the announcement.
+
+**Fix.** A failure is kept for as long as the exit's node is known.
+
+**Test.** `a_failure_is_remembered_while_its_exit_withdraws`.
+
+**Cost.** None.
