@@ -108,6 +108,8 @@ pub struct Faults {
     pub wayless: BTreeSet<IpNet>,
     /// The host's own addresses in those. They answer even if it forwards nothing.
     pub own_in_wayless: BTreeSet<IpAddr>,
+    /// The single addresses that it announces, and reaches only by a route to a wider network.
+    pub indirect: BTreeSet<IpNet>,
     /// The configured table, if a rule for it is missing.
     pub unused_table: Option<u32>,
     /// Why nftables does not have the seal.

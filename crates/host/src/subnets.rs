@@ -342,6 +342,10 @@ impl Subnets {
         &self.scope.announce - &self.ways.routed_whole
     }
 
+    pub fn indirect(&self) -> &BTreeSet<IpNet> {
+        &self.ways.indirect
+    }
+
     pub fn suspended(&self) -> Vec<IpNet> {
         self.ways.suspended.iter().chain(&self.dead).copied().collect()
     }

@@ -273,6 +273,7 @@ impl RecordPart {
     const SEAT: u8 = 24;
     const RULES: u8 = 18;
     const TAGS: u8 = 19;
+    const INDIRECT: u8 = 21;
 
     /// Adds the record's next part.
     pub(crate) fn append(&mut self, part: Self) {
@@ -408,6 +409,28 @@ impl Record {
         self.unknown.clear();
         if !tags.is_empty() {
             self.unknown.item(RecordPart::TAGS, |out| out.extend_from_slice(tags.join("\n").as_bytes()));
+        }
+    }
+
+    /// The single addresses that the node reaches only by a route to a wider network. They come just before those that
+    /// are [routeless](Self::routeless).
+    pub fn indirect(&self) -> &[IpNet] {
+        let mut items = Reader(&self.unknown);
+        let item = std::iter::from_fn(|| items.item().ok()).find(|it| it.0 == RecordPart::INDIRECT);
+        let count: u16 = item.and_then(|(_, mut body)| body.varint().ok()).unwrap_or(0);
+        let end = self.prefixes.len() - self.routeless().len();
+        &self.prefixes[end.saturating_sub(count.into())..end]
+    }
+
+    /// For this node's own record, which has no such item yet. It puts those of its networks in their place.
+    pub fn set_indirect(&mut self, is_indirect: impl Fn(&IpNet) -> bool) {
+        let Some(roles) = self.roles else { return };
+        let end = self.prefixes.len() - self.routeless().len();
+        let networks = &mut self.prefixes[roles.addresses.into()..end];
+        networks.sort_by_key(&is_indirect);
+        let count = networks.iter().filter(|it| is_indirect(it)).count();
+        if count > 0 {
+            self.unknown.item(RecordPart::INDIRECT, |out| out.varint(count as u64));
         }
     }
 

@@ -405,14 +405,14 @@ fn a_lan_that_a_long_lost_standby_has_too_is_guarded_when_the_host_loses_it() {
 fn a_standby_that_has_never_held_a_floating_address_leaves_it_to_the_holder() {
     const FLOATING: &str = "10.77.0.99";
     let _together = together();
-    // In the second case the address lies in the hosts' own network, and they forward nothing.
-    for lan in ["10.78.0.1/24", "10.77.0.1/24"] {
+    // In the later cases the address lies in the hosts' own network.
+    for (lan, forwards) in [("10.78.0.1/24", 0), ("10.77.0.1/24", 0), ("10.77.0.1/24", 1)] {
         let world = World::prepared(3, &[(1, 2), (1, 3), (2, 3)], |world| {
             for node in [2, 3] {
                 world.configure(node, &format!("announce = ['{FLOATING}']"));
                 world.run(
                     node,
-                    "sysctl -qw net.ipv4.ip_forward=0; ip link add lan up type veth peer name far",
+                    &format!("sysctl -qw net.ipv4.ip_forward={forwards}; ip link add lan up type veth peer name far"),
                 );
                 world.run(node, &format!("ip link set far up; ip address add {lan} dev lan"));
             }

@@ -1,15 +1,39 @@
 //! Addresses that several nodes announce, and that a failover tool puts on one of their hosts at a time.
 //!
-//! A host that has never had a way to an address may still translate it, so its node announces it, as [wayless](Record::wayless).
-//! But it leaves the address out while a reachable node announces it whose host has it, or has a route to it.
+//! A host that lacks such an address may still translate it, or forward to it on its LAN, so its node announces it. But a
+//! standby looks just the same. So a node leaves the address out while a reachable node has a better [`Claim`] to it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
 use neap_core::{NodeId, Record, Time};
 
 use super::Prefixes;
 use crate::context::Context;
+
+/// Why a node announces a single address.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    /// Its host has no way there, but may translate it.
+    Routeless,
+    /// Its host has a route to a network around it.
+    Indirect,
+    /// Its host has the address, or a route to just that.
+    Held,
+}
+
+impl Claim {
+    /// A node's own address is no such claim. Announcing that is a conflict, which its node must get to see.
+    fn of(record: &Record, address: IpNet) -> Option<Self> {
+        let mut networks =
+            record.prefixes.iter().skip(record.roles.map_or(0, |roles| roles.addresses.into()));
+        networks.any(|it| *it == address).then(|| match () {
+            () if record.routeless().contains(&address) => Self::Routeless,
+            () if record.indirect().contains(&address) => Self::Indirect,
+            () => Self::Held,
+        })
+    }
+}
 
 impl Prefixes {
     /// This node's record with all that it would announce by itself.
@@ -23,42 +47,44 @@ impl Prefixes {
         self.publish_record(cx, now);
     }
 
-    /// Call it when other nodes' records or routes may have changed.
-    pub(super) fn review_wayless(&mut self, cx: &mut Context, now: Time) {
-        if !self.offered.wayless().is_empty() {
+    pub(super) fn set_indirect(&mut self, cx: &mut Context, now: Time, indirect: &BTreeSet<IpNet>) {
+        if *indirect != self.indirect {
+            self.indirect.clone_from(indirect);
             self.publish_record(cx, now);
         }
     }
 
+    /// Call it when other nodes' records or routes may have changed.
+    pub(super) fn review_floating(&mut self, cx: &mut Context, now: Time) {
+        if !self.offered.wayless().is_empty() || !self.indirect.is_empty() {
+            self.publish_record(cx, now);
+        }
+    }
+
+    /// The best claim that another node has to the address, if that node is reachable and may announce it.
+    fn best_claim(&self, cx: &Context, address: IpNet) -> Option<Claim> {
+        let counts = |&node: &NodeId| {
+            node != self.me && self.filter.check_origin(node, address).is_ok() && cx.routed.contains(&node)
+        };
+        let rivals = self.directory.claimants(address).filter(counts);
+        rivals.filter_map(|node| Claim::of(cx.router.record(node)?, address)).max()
+    }
+
     fn publish_record(&mut self, cx: &mut Context, now: Time) {
         let mut record = self.offered.clone();
-        let holds = |node: NodeId, address: IpNet| {
-            // A claim to another node's own address is a conflict, which that node must get to see.
-            let has_route = |it: &Record| {
-                let mut networks =
-                    it.prefixes.iter().skip(it.roles.map_or(0, |roles| roles.addresses.into()));
-                networks.any(|it| *it == address) && !it.routeless().contains(&address)
-            };
-            node != self.me
-                && self.filter.check_origin(node, address).is_ok()
-                && cx.routed.contains(&node)
-                && cx.router.record(node).is_some_and(has_route)
-        };
-        let is_held = |&address: &IpNet| self.directory.claimants(address).any(|node| holds(node, address));
-        let held = BTreeSet::from_iter(
-            record
-                .wayless()
-                .iter()
-                .copied()
-                .filter(|it| it.prefix_len() == it.max_prefix_len() && is_held(it)),
-        );
-        if let Some(roles) = record.roles.as_mut().filter(|_| !held.is_empty()) {
-            record.prefixes.retain(|it| !held.contains(it));
-            roles.wayless -= held.len() as u16;
+        // A host that has answered from an address translates it, and goes on doing so.
+        let wayless = record.wayless().iter().filter(|it| it.prefix_len() == it.max_prefix_len());
+        let indirect = self.indirect.iter().filter(|&&it| Claim::of(&record, it) == Some(Claim::Held));
+        let own = wayless.map(|&it| (it, Claim::Routeless)).chain(indirect.map(|&it| (it, Claim::Indirect)));
+        let yielded = BTreeMap::from_iter(own.filter(|&(it, claim)| self.best_claim(cx, it) > Some(claim)));
+        if let Some(roles) = record.roles.as_mut().filter(|_| !yielded.is_empty()) {
+            record.prefixes.retain(|it| !yielded.contains_key(it));
+            roles.wayless -= yielded.values().filter(|it| **it == Claim::Routeless).count() as u16;
             if !std::mem::replace(&mut roles.suspended, true) || roles.lost.is_some() {
-                roles.lost.get_or_insert_default().extend(held);
+                roles.lost.get_or_insert_default().extend(yielded.into_keys());
             }
         }
+        record.set_indirect(|it| self.indirect.contains(it));
         if cx.router.record(self.me) != Some(&record) {
             self.directory.set_own_record(now, &record);
             self.conflicts.invalidate();
