@@ -56,6 +56,26 @@ fn bound_to(world: &World, interface: &str) -> UdpSocket {
     socket
 }
 
+#[test]
+fn a_packet_for_the_hosts_own_address_leaves_for_a_balanced_server_and_not_by_proxy_arp() {
+    let _together = together();
+    let world = gateways(2, "");
+    let wire = Wire::tap(&world, 1);
+    sh(&wire.far_end, "ip address add 10.9.0.1 dev world");
+    world.neap(1, "reload");
+    let socket = bound_to(&world, "uplink");
+    assert_eq!(
+        wire.carries_from(&world, &["10.9.0.1"], |to| _ = socket.send_to(b"secret", (to, 9))),
+        [false]
+    );
+    // Like IPVS, this hands a packet to a neighbour and leaves its destination as it is.
+    world.run(
+        1,
+        "nft 'table ip balancer { chain in { type filter hook input priority 0; udp dport 9 dup to 192.0.2.7 device uplink; }; }'",
+    );
+    world.until("the server gets it", || wire.carries(&world, 2, &["10.9.0.1"]) == [true]);
+}
+
 /// Whether a socket on the uplink reaches a router that answers for node 2, from each of these new addresses in turn.
 fn reaches_proxy_arp(table: &str, theirs: &str, addresses: &[&str]) -> bool {
     let _together = together();

@@ -36,6 +36,11 @@ pub fn check_own((scope, stop): (&str, &str), rules: &mut Vec<Rule>, sets: &mut 
     }
 }
 
+/// A set for the next hops that packets have just had, each with its interface.
+pub fn next_hops(name: &str, version: Version) -> Set {
+    Set::recent(name, version, NEIGHBOURS.0, NEIGHBOURS.1)
+}
+
 /// The rules that pass a packet whose next hop is its destination. No rule can compare two fields, so the next hop is put in
 /// a set and the destination is looked up there.
 pub fn pass_neighbours(scope: &str, ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
@@ -43,7 +48,7 @@ pub fn pass_neighbours(scope: &str, ways: &OwnWays, rules: &mut Vec<Rule>, sets:
     sets.push(Set::interfaces(&direct_uplinks, ways.direct_uplinks.iter().map(String::as_str)));
     for version in Version::BOTH {
         let name = name(&format!("{scope}neighbours"), version);
-        sets.push(Set::recent(&name, version, NEIGHBOURS.0, NEIGHBOURS.1));
+        sets.push(next_hops(&name, version));
         let on_lan =
             Rule::new().is(Field::OifType, libc::ARPHRD_ETHER).outside(&[Field::OifName], &direct_uplinks);
         let seen = on_lan.version(version).remember(&[Field::NextHop(version), Field::OifName], &name);

@@ -15,7 +15,8 @@
 //!     ip daddr . oifname . rt ip nexthop @routers4 accept
 //!     ip daddr . oifname @routed4 rt ip nexthop . oifname != @gateways4 accept
 //!     rt ipsec exists ip daddr @own4 accept
-//!     fib daddr type local rt ip nexthop . oifname != @gateways4 accept
+//!     meta oiftype != loopback fib daddr type local rt ip nexthop . oifname != @gateways4
+//!         update @servers4 { rt ip nexthop . oifname } ip daddr . oifname != @servers4 accept
 //!     ... loopback, the device's group, @exempt, neighbour discovery, and frames that are only bridged
 //!     meta iif 0 ip daddr . oifname != @new_lans4 goto stop
 //!     fib saddr type local ip daddr . oifname != @new_lans4 goto stop
@@ -186,8 +187,13 @@ pub fn known_ways(
         }
     }
     sets.insert(0, Set::networks(&gateways, version, ways.gateways.iter().map(|it| (it.1.into(), &*it.0))));
-    // A load balancer such as IPVS hands a packet for the host's own address to a server beside it.
-    rules.push(rule().is(Field::FibDaddrType, LOCAL).outside(&next_hop, &gateways).accept());
+    // A load balancer such as IPVS hands a packet for the host's own address to a server beside it. A socket that names an
+    // interface asks there for that very address, so a packet whose next hop is its destination does not pass.
+    let servers = name(&format!("{scope}servers"), version);
+    sets.push(new_lans::next_hops(&servers, version));
+    let handed_on = rule().differs(Field::OifType, libc::ARPHRD_LOOPBACK).is(Field::FibDaddrType, LOCAL);
+    let handed_on = handed_on.outside(&next_hop, &gateways).remember(&next_hop, &servers);
+    rules.push(handed_on.outside(&destination, &servers).accept());
 }
 
 /// The names of the sets begin with `scope`.
