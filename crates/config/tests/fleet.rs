@@ -524,7 +524,7 @@ fn pair(head: &str, config: &str) -> String {
 }
 
 #[test]
-fn the_ranges_are_worked_out_without_default_routes_endpoints_or_what_a_node_refuses() {
+fn the_ranges_are_worked_out_without_default_routes_endpoints_or_what_a_node_does_not_accept() {
     let ranges = |head: &str| {
         let desk = Desk::new();
         let announced =
@@ -534,10 +534,25 @@ fn the_ranges_are_worked_out_without_default_routes_endpoints_or_what_a_node_ref
     };
     assert_eq!(ranges(""), "10.1.7.0/24 10.44.0.0/16 10.126.0.0/16");
     assert_eq!(ranges("config.accept = ['0.0.0.0/0']"), "10.1.7.0/24 10.44.0.0/16 10.126.0.0/16 30.0.0.0/24");
-    assert_eq!(ranges("config.protect = ['10.44.2.0/24']"), "10.1.7.0/24 10.44.1.0/24 10.126.0.0/16");
+    assert_eq!(ranges("config.protect = ['10.44.2.0/24']"), "10.1.7.0/24 10.44.0.0/16 10.126.0.0/16");
     assert_eq!(ranges("ranges = ['10.64.0.0/10']"), "10.64.0.0/10");
     assert_eq!(ranges("config.ranges = ['10.64.0.0/10']"), "10.64.0.0/10");
     assert_eq!(ranges("ranges = []"), "");
+}
+
+#[test]
+fn a_network_that_cannot_be_a_range_gets_a_warning_with_the_cause() {
+    let warnings = |head: &str, config: &str| {
+        let (desk, mut warnings) = (Desk::new(), Vec::new());
+        fs::write(desk.path("fleet.toml"), pair(head, config)).unwrap();
+        fleet::plan(&desk.path("fleet.toml"), &desk.path("out"), &mut warnings).unwrap();
+        warnings.join("\n")
+    };
+    let around_endpoint = "config.announce = ['10.1.0.0/16']";
+    assert!(warnings("", around_endpoint).contains("10.1.0.0/16 is no range, as it holds 10.1.2.9"));
+    assert!(!warnings("ranges = []", around_endpoint).contains("is no range"));
+    let public = "config.announce = ['30.0.0.0/24']\nconfig.accept = ['0.0.0.0/0']";
+    assert!(warnings("", public).contains("30.0.0.0/24 is no range, as it is outside the `accept` of a"));
 }
 
 #[test]

@@ -57,12 +57,14 @@ fn chain(nodes: usize) -> String {
 }
 
 #[test]
-fn a_new_network_changes_one_file() {
+fn a_new_network_needs_only_the_policy() {
     let (desk, inventory) = (Desk::new(), chain(300));
     assert_eq!(desk.write(&inventory).unwrap().counts(), Written { new: 301, ..Written::default() });
     assert_eq!(desk.write(&inventory).unwrap().counts(), Written { unchanged: 301, ..Written::default() });
     let plan = desk.write(&inventory.replace("'10.0.7.0/24'", "'10.0.7.0/24', '172.16.0.0/24'")).unwrap();
-    assert!(plan.changes.iter().map(|it| it.file.clone()).eq([desk.path("out/fleet.policy")]));
+    let reloads =
+        plan.changes.iter().filter(|it| it.node.is_some()).map(|it| it.reload(plan.policy.as_ref()));
+    assert_eq!(Vec::from_iter(reloads), vec![Some(Ok(Vec::new())); 299]);
     assert_eq!(plan.policy.as_ref().unwrap().version, 2);
     assert_eq!(Settings::new(desk.config("n7"), plan.policy).in_force.announce.len(), 2);
 }
@@ -78,6 +80,7 @@ fn a_file_and_the_policy_together_are_the_file_that_a_fleet_without_one_gets() {
         let policy = with.policy(&inventory);
         let joined = Config::clone(&Settings::new(with.config(node), Some(policy)).in_force);
         let plain = without.config(node);
+        let joined = Config { seed_ranges: Vec::new(), ..joined };
         assert_eq!(Config { policy: None, policy_keys: Vec::new(), version: plain.version, ..joined }, plain);
     }
 }
@@ -482,10 +485,28 @@ fn a_new_node_is_sealed_by_its_file_until_the_policy_says_what_the_ranges_are() 
     let tunnel = "[[tunnel]]\na = 'hub'\nb = 'x'\n";
     let inventory = |network| pair(&format!("name = 'x'\nconfig.announce = ['{network}']"), 2) + tunnel;
     desk.policy(&inventory("10.44.0.0/24"));
+    let old = desk.config("hub");
     let plan = desk.write(&inventory("10.45.0.0/24")).unwrap();
-    assert!(plan.changes.iter().all(|it| it.node.is_none()));
-    assert_eq!(ranges(&Settings::new(desk.config("hub"), None).in_force), ["10.44.0.0/24"]);
-    assert_eq!(ranges(&Settings::new(desk.config("hub"), plan.policy).in_force), ["10.45.0.0/24"]);
+    assert_eq!(ranges(&Settings::new(old.clone(), None).in_force), ["10.44.0.0/24"]);
+    assert_eq!(ranges(&Settings::new(desk.config("hub"), None).in_force), ["10.45.0.0/24"]);
+    assert_eq!(ranges(&Settings::new(old, plan.policy).in_force), ["10.45.0.0/24"]);
+}
+
+#[test]
+fn every_file_has_the_ranges_but_leaves_its_node_its_own_networks() {
+    let seeded = |head: &str| {
+        let desk = Desk::new();
+        desk.write(
+            &(head.to_owned()
+                + &keyed_pair("").replace("name = 'n1'", "name = 'n1'\nconfig.announce = ['10.44.0.0/17']")),
+        )
+        .unwrap();
+        let pieces = |node| Vec::from_iter(desk.config(node).sealed_ranges().iter().map(ToString::to_string));
+        ["n1", "n2"]
+            .map(|node| pieces(node).into_iter().filter(|it| it.starts_with("10.44")).collect::<String>())
+    };
+    assert_eq!(seeded(""), ["", "10.44.0.0/17"]);
+    assert_eq!(seeded("ranges = ['10.44.0.0/16']\n"), ["10.44.128.0/17", "10.44.0.0/16"]);
 }
 
 /// Two nodes with keys, and these lines under `[policy]`.

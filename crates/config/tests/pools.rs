@@ -113,3 +113,12 @@ fn each_mistake_is_named() {
 fn an_error_quotes_no_token() {
     assert_eq!(hide_keys("a = 'neap_token_Ab-9_x' or neap_token_zz."), "a = '(a token)' or (a token).");
 }
+
+#[test]
+fn a_network_around_the_endpoint_of_a_gateway_is_no_range() {
+    let gateway = "site = 'fra'\nconfig.announce = ['192.0.2.0/24']\n";
+    let (policy, warnings) =
+        Desk::new().write(&inventory(&[1], "size = 1").replace("site = 'fra'\n", gateway)).unwrap();
+    assert_eq!(policy.ranges, ["10.9.0.0/24".parse().unwrap()]);
+    assert!(warnings.contains("192.0.2.0/24 is no range, as it holds 192.0.2.1"), "{warnings}");
+}

@@ -30,6 +30,7 @@ mod policy;
 mod purging;
 mod random_leaks;
 mod random_sockets;
+mod range_laws;
 mod ranges;
 mod remembering;
 mod removing;

@@ -81,6 +81,40 @@ fn a_range_that_is_no_longer_declared_stays_guarded_until_it_is_forgotten() {
 }
 
 #[test]
+fn a_network_that_is_withdrawn_keeps_its_guard_where_a_route_of_the_hosts_would_win_over_the_range() {
+    let _together = together();
+    let mut world = declared();
+    world.run(1, "ip route add 10.60.0.0/20 via 192.0.2.2");
+    world.crash_and_start(1);
+    world.converge();
+    let why = |address| world.try_neap(1, &format!("why {address}")).err().unwrap_or_default();
+    world.until("the node knows of the route", || why("10.60.2.9").contains("the host's own routes apply"));
+    world.reload(2, &world.read(2, "toml").replace("'10.60.1.0/24', ", "")).unwrap();
+    world.until("it is withdrawn", || why("10.60.1.9").contains("node2 has withdrawn"));
+    world.until("it is refused", || world.way(1, "10.60.1.9") == "refused");
+    assert_eq!(world.way(1, "10.60.2.9"), "default");
+    world.neap(1, "forget 10.60.1.0/24");
+    assert_eq!(world.way(1, "10.60.1.9"), "default");
+}
+
+#[test]
+fn a_seed_range_that_is_gone_leaves_no_guard() {
+    let _together = together();
+    let mut world = World::new(1, &[]);
+    world.add_uplink(1);
+    world.keep_state(1);
+    world.configure(1, "seed_ranges = ['10.60.0.0/16']");
+    world.guard(1);
+    world.start(1);
+    world.until("it runs", || world.status(1).is_some() && world.way(1, "10.60.2.9") == "overlay");
+    world.reload(1, &world.read(1, "toml").replace("10.60.0.0/16", "10.60.1.0/24")).unwrap();
+    world.stop(1);
+    world.forget_as_at_a_boot(1);
+    world.guard(1);
+    assert_eq!(["10.60.1.9", "10.60.2.9"].map(|it| world.way(1, it)), ["refused", "default"]);
+}
+
+#[test]
 fn a_range_leaves_the_host_its_own_networks_and_what_it_protects() {
     let _together = together();
     let own = "announce_via_default = ['10.60.7.0/24']\nprotect = ['10.60.8.0/24']";
@@ -138,4 +172,39 @@ fn a_lan_stays_guarded_when_its_announcement_is_widened_over_the_underlay() {
     world.neap(1, "reload");
     assert_eq!(["30.44.0.7", "30.45.0.7"].map(|it| world.way(1, it)), ["refused", "default"]);
     assert!(world.try_neap(1, "why 30.44.0.7").unwrap_err().contains("its traffic is refused"));
+}
+
+#[test]
+fn a_gateway_answers_callers_inside_its_ranges_and_is_warned_of_a_name_server_there() {
+    let _together = together();
+    let mut world = World::new(1, &[]);
+    world.add_uplink(1);
+    let [admin, file, out] = ["key", "inventory", "out"].map(|kind| world.path(0, kind));
+    let [key, socket, state, config, resolvers] =
+        ["key", "sock", "state", "toml", "resolvers"].map(|kind| world.path(1, kind));
+    world.neap(1, &format!("keygen --signing {admin:?}"));
+    let public = world.neap(1, &format!("keygen {key:?} 2>/dev/null"));
+    let inventory = format!(
+        "networks = ['10.9.0.0/16']\nranges = ['10.0.0.0/8']\npolicy.key = {admin:?}\nsite = [{{ name = 'fra' }}]
+        pool = [{{ name = 'web', site = 'fra', size = 1 }}]
+        [[node]]\nname = 'node1'\nsite = 'fra'\nendpoint = '192.0.2.1'\npublic_key = '{}'
+        config = {{ control_socket = {socket:?}, state_dir = {state:?}, private_key_file = {key:?} }}",
+        public.trim()
+    );
+    fs::write(&file, inventory).unwrap();
+    fs::write(&resolvers, "nameserver 10.1.5.53\n").unwrap();
+    world.neap(1, &format!("fleet {file:?} --out {out:?}"));
+    world.run(1, &format!("cd {out:?}; grep -v seed_ranges node1.toml >{config:?}; mkdir {state:?}; cp fleet.policy {state:?}"));
+    let check = format!(
+        "unshare --mount sh -c 'mount --bind {resolvers:?} /etc/resolv.conf && {NEAP} check --config {config:?}'"
+    );
+    assert!(world.run(1, &check).contains("a name server is at 10.1.5.53, in the range 10.0.0.0/8"));
+
+    world.start(1);
+    for caller in ["10.1.5.2", "10.9.200.2"] {
+        world.until("only the tunnels' datagrams pass", || {
+            [caller, &format!("{caller} mark 78 ipproto udp")].map(|it| world.way(1, it))
+                == ["overlay", "default"]
+        });
+    }
 }

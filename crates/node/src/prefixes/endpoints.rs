@@ -197,7 +197,11 @@ impl Endpoints {
             }
             guarded.retain(|&it| !is_default(it) && !directory.is_served(it));
         }
-        // A seed is no peer yet, and its name may lead anywhere.
+        // A server that joins a pool is no peer yet, and may call from anywhere.
+        if cx.config.policy.iter().flat_map(|it| &it.pools).any(|it| it.gateways.contains(&cx.config.id)) {
+            guarded.extend(cx.config.declared_ranges());
+        }
+        // Nor is a seed, and its name may lead anywhere.
         guarded.extend(cx.config.seeds_in_force());
         // It must stay callable even inside a network that the overlay has, which it may well announce itself.
         let seeds = cx.config.seeds.iter().flatten().filter_map(|it| Some(it.endpoint.literal()?.ip()));
