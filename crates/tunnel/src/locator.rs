@@ -116,7 +116,7 @@ pub struct Locator {
     next_lookup: Time,
 }
 
-fn is_private(address: Ipv6Addr) -> bool {
+pub fn is_private(address: Ipv6Addr) -> bool {
     match address.to_canonical() {
         IpAddr::V4(it) => it.is_private() || it.is_link_local() || it.is_loopback(),
         IpAddr::V6(it) => it.is_unique_local() || it.is_unicast_link_local() || it.is_loopback(),

@@ -14,7 +14,7 @@ use neap_config::{Config, MAIN_TABLE, MAX_PEERS, PeerConfig, PeerKind};
 use neap_core::{LinkId, NodeId, Span, Time};
 use neap_finder::{Action, Finder, Relay, Rules};
 use neap_packet::is_default;
-use neap_packet::path::{LISTENING, Path, mapped};
+use neap_packet::path::{LISTENING, Path};
 
 use self::meetings::Meetings;
 pub use self::meetings::seen_at;
@@ -245,9 +245,9 @@ impl Finding {
                 }
             }
         }
-        for (far, address) in self.meetings.poll(cx, now) {
+        for (far, path) in self.meetings.poll(cx, now) {
             let keys = peer(&cx.config, far).into_iter().flat_map(|it| it.kind.keys());
-            calls.extend(keys.map(|key| (key, Path::to(mapped(address), LISTENING))));
+            calls.extend(keys.map(|key| (key, path)));
         }
         // Any of a name's addresses may be dead, so they are called together.
         let mut named = Vec::new();

@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use neap_packet::path::LISTENING;
+
 use neap_api::control::errand::Errand;
 use neap_api::control::found::Advice;
 use neap_api::control::{Answer, PeerState, Request};
@@ -123,6 +125,41 @@ fn two_nodes_without_endpoints_call_each_other_at_once_and_are_soon_direct_witho
     fleet.network.restart(3);
     fleet.network.run_for(Span::secs(5));
     assert_eq!((fleet.found(2), fleet.network.lost(&streams)), (vec!["node3".into()], 0));
+}
+
+#[test]
+fn they_meet_though_uneven_routes_have_set_their_clocks_apart() {
+    for slow in [2, 3] {
+        let mut fleet = Fleet::star(3, DISCOVER);
+        fleet.network.wire(1, slow).delay = fleet.network.wire(slow, 1).delay + Span::millis(12);
+        // Each NAT takes the other node's datagrams only for 30 s after its own node has sent one.
+        let open_for_s: [Rc<Cell<u8>>; 2] = Default::default();
+        for (from, to) in [(2, 3), (3, 2)] {
+            fleet.hide(from);
+            let [ours, theirs] = [from, to].map(|node| open_for_s[node - 2].clone());
+            fleet.network.wire(from, to).drop_if(move |_| {
+                ours.set(30);
+                theirs.get() == 0
+            });
+        }
+        fleet.start_up(3);
+        for _ in 0..150 {
+            fleet.network.run_for(Span::secs(1));
+            open_for_s.iter().for_each(|it| it.set(it.get().saturating_sub(1)));
+        }
+        assert_eq!(fleet.found(2), ["node3"]);
+    }
+}
+
+#[test]
+fn they_meet_though_one_has_only_a_spare_port_that_works() {
+    let mut fleet = Fleet::star(3, DISCOVER);
+    [2, 3].into_iter().for_each(|node| fleet.hide(node));
+    fleet.network.wire(2, 3).drop_if(|it| it.path.socket == LISTENING);
+    fleet.start_up(3);
+    fleet.network.wire(2, 1).drop_if(|it| it.path.socket == LISTENING);
+    fleet.network.run_for(Span::secs(150));
+    assert_eq!(fleet.found(2), ["node3"]);
 }
 
 #[test]
