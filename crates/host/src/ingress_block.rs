@@ -46,13 +46,18 @@ pub fn members(netlink: &mut Netlink) -> io::Result<BTreeSet<u32>> {
     Ok(devices)
 }
 
-/// Has the block run this program on IPv6 packets, in place of an earlier daemon's.
+/// Has the block run this program on IP packets, in place of an earlier daemon's.
 pub fn set_program(netlink: &mut Netlink, program: BorrowedFd<'_>) -> io::Result<()> {
     let (any_block, program_file, flags, direct_action) = (u32::MAX, 6, 8, 1);
-    let mut filter = message(any_block, BLOCK, 1, "bpf");
-    // The filter's priority, and its protocol.
-    filter.header.info = BLOCK << 16 | u32::from((libc::ETH_P_IPV6 as u16).to_be());
-    let options = [number(program_file, program.as_raw_fd().cast_unsigned()), number(flags, direct_action)];
-    filter.attributes.push(TcAttribute::Options(options.map(TcOption::Other).into()));
-    netlink.change_one(Message::NewFilter(filter))
+    // A priority has filters for only one protocol.
+    [(BLOCK, libc::ETH_P_IPV6), (BLOCK + 1, libc::ETH_P_IP)].into_iter().try_for_each(
+        |(priority, protocol)| {
+            let mut filter = message(any_block, BLOCK, 1, "bpf");
+            filter.header.info = priority << 16 | u32::from((protocol as u16).to_be());
+            let options =
+                [number(program_file, program.as_raw_fd().cast_unsigned()), number(flags, direct_action)];
+            filter.attributes.push(TcAttribute::Options(options.map(TcOption::Other).into()));
+            netlink.change_one(Message::NewFilter(filter))
+        },
+    )
 }

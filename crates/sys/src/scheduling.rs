@@ -3,10 +3,16 @@
 use std::io;
 
 use nix::errno::Errno;
+use nix::sys::resource::{Resource, getrlimit};
 
 pub fn is_ordinary() -> bool {
     // SAFETY: it takes a plain integer.
     unsafe { libc::sched_getscheduler(0) == libc::SCHED_OTHER }
+}
+
+/// Whether the process has been given a limit that lets it run in real time without privileges.
+pub fn limit_allows_real_time() -> bool {
+    getrlimit(Resource::RLIMIT_RTPRIO).is_ok_and(|(soft, _)| soft > 0)
 }
 
 /// Gives the thread the lowest real-time priority, or makes it an ordinary one again with the nice value that it had.

@@ -12,6 +12,7 @@ use neap_api::control::KernelRelay;
 use nix::sys::signal::Signal;
 use nix::sys::socket::{setsockopt, sockopt};
 
+use crate::hop_messages::Kind;
 use crate::world::World;
 
 impl World {
@@ -189,6 +190,15 @@ fn a_tunnel_that_the_firewall_closes_is_given_up_though_the_kernel_relays_over_i
             world.firewall(2, hook, &format!("{tunnel} udp dport 6327-6328 drop"));
             world.until("the tunnel is down", || world.status(2).unwrap().peers_up == 1);
         });
+    }
+}
+
+#[test]
+fn a_shared_block_serves_built_in_tunnels_of_both_ip_versions() {
+    if neap_sandbox::is_real_root() {
+        let join = "for it in to1 to3; do tc qdisc add dev $it ingress_block 6327 ingress; done";
+        World::sealed_with(3, &[(1, 2, Kind::Ipv4), (2, 3, Kind::Ipv6)], |world| _ = world.run(2, join))
+            .until_the_kernel_relays();
     }
 }
 

@@ -25,7 +25,14 @@ pub struct RealTime {
 
 impl RealTime {
     pub fn new(now: Time, is_wanted: bool) -> Self {
-        let is_on = is_wanted && scheduling::is_ordinary() && scheduling::set_real_time(true).is_ok();
+        let is_wanted = is_wanted && scheduling::is_ordinary();
+        let is_on = is_wanted && scheduling::set_real_time(true).is_ok();
+        if is_wanted && !is_on && scheduling::limit_allows_real_time() {
+            tracing::warn!(
+                "forwarding may wait for a core, as the kernel refuses real time though the limits allow it; \
+                 one built with CONFIG_RT_GROUP_SCHED does so in a control group that has a processor weight"
+            );
+        }
         Self { is_possible: is_on, is_on, judged: (now, neap_sys::thread_time()) }
     }
 

@@ -5,12 +5,12 @@
 //! also whenever the kernel tells of a change. Only tunnels that have hop keys are looked at.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, sleep};
 use std::time::Duration;
+use std::{fs, io};
 
 use neap_api::control::XdpStatus;
 use neap_core::{LinkId, Span, Time};
@@ -48,7 +48,8 @@ struct Ways {
     /// Taking the program off an interface holds up all changes of routes, so one stays here for as long as it exists.
     uplinks: BTreeSet<u32>,
     cards: Cards,
-    losses: BTreeMap<LinkId, Losses>,
+    /// By the tunnels' serial numbers, since a link's number is used again.
+    losses: BTreeMap<u64, Losses>,
 }
 
 /// There is no thread if the kernel is not to relay on built-in tunnels.
@@ -63,6 +64,15 @@ pub fn spawn(plane: Arc<Plane>, sockets: Arc<Sockets>, relay: Arc<Relay>) -> io:
 
 fn has_keys(tunnel: &&Tunnel) -> bool {
     tunnel.session.as_ref().is_some_and(|session| session.hops.has_keys())
+}
+
+fn why_no_sample() -> &'static str {
+    match fs::read_to_string("/proc/sys/net/core/tstamp_allow_data") {
+        Ok(setting) if setting.trim() == "0" => {
+            "net.core.tstamp_allow_data is 0, which hides the host's own frames from the daemon"
+        }
+        _ => REWRITTEN,
+    }
 }
 
 fn rest(span: Span) {
@@ -103,6 +113,8 @@ impl Ways {
         let (has_host_changed, now, snapshot) =
             (egresses.follow()?, neap_sys::now(), self.plane.snapshot.load_full());
         let (mut former, mut obstacles) = (std::mem::take(&mut self.checked), BTreeMap::new());
+        let serials = BTreeSet::from_iter(snapshot.tunnels.iter().map(|it| it.serial));
+        self.losses.retain(|serial, _| serials.contains(serial));
         let xdp = self.relay.program().and_then(Program::xdp_file);
         for tunnel in snapshot.tunnels.iter().filter(has_keys) {
             let (Some(built_in), Some(path), Some(session)) =
@@ -137,10 +149,8 @@ impl Ways {
             let uplink = tunnel.meter.arrives_by.load(Relaxed);
             self.uplinks.insert(uplink);
             if xdp.is_some() {
-                let (egress, losses) = (
-                    checked.way.as_ref().ok().map(|it| it.0.device),
-                    self.losses.entry(tunnel.link).or_default(),
-                );
+                let egress = checked.way.as_ref().ok().map(|it| it.0.device);
+                let losses = self.losses.entry(tunnel.serial).or_default();
                 let sends = self.cards.serve(now, tunnel, losses, [Some(uplink), egress]);
                 built_in.way.device_for_xdp.store(egress.filter(|_| sends).unwrap_or(0), Relaxed);
             }
@@ -165,7 +175,7 @@ impl Ways {
         port: u16,
     ) -> Result<(Egress, Headers), &'static str> {
         let egress = egresses.find(path, port)?;
-        let sample = self.sockets.sample(&self.plane, tunnel, path);
-        Ok((egress, sample.and_then(|sample| Headers::of(&sample, &egress, path, port)).ok_or(REWRITTEN)?))
+        let sample = self.sockets.sample(&self.plane, tunnel, path).ok_or_else(why_no_sample)?;
+        Ok((egress, Headers::of(&sample, &egress, path, port).ok_or(REWRITTEN)?))
     }
 }

@@ -1,5 +1,8 @@
 //! What the kernel does only on built-in tunnels.
 
+use std::hint::spin_loop;
+use std::sync::atomic::AtomicUsize;
+
 use super::*;
 
 /// The header of [`sealed`] has so many bytes.
@@ -192,6 +195,54 @@ fn a_jumbo_frame_is_relayed_whole_and_damage_at_its_end_is_seen() {
             frame[last] ^= 1;
             let out = kernel.run_xdp(&frame).unwrap();
             assert_eq!(kernel.opened(sent(&out, 0))[0].0.bytes[HEADER..], datagram[HEADER..]);
+        }
+    });
+}
+
+#[test]
+fn two_cores_that_relay_from_one_tunnel_at_once_spoil_none_of_its_messages() {
+    Kernel::test(|kernel, table| {
+        kernel.catch_up();
+        let (packet, program) = (sealed(table, 15, 1, 40), kernel.hook.entry_file());
+        let stride = kernel.message(&packet).len();
+        let mut context = [0_u32; 48];
+        (context[10], context[44]) = (UPLINK, stride as u32);
+        let context = context.map(u32::to_ne_bytes);
+        for _ in 0..40 {
+            // The two take the counters in turns, so they share each word of the replay window.
+            let mut runs = [const { Vec::new() }; 2];
+            for _ in 0..200 {
+                let messages = Vec::from_iter((0..128).map(|_| kernel.message(&packet)));
+                for (core, runs) in runs.iter_mut().enumerate() {
+                    runs.push(frame(
+                        2,
+                        0,
+                        &Vec::from_iter(messages.iter().skip(core).step_by(2).flatten().copied()),
+                    ));
+                }
+            }
+            let begun = [const { AtomicUsize::new(0) }; 2];
+            let relay = |core: usize| {
+                let run = |(number, run): (usize, &Vec<u8>)| {
+                    let mut out = vec![0; run.len()];
+                    begun[core].store(number + 1, Relaxed);
+                    // If the other has no core just now, this run has no rival.
+                    (0..2000)
+                        .take_while(|_| begun[1 - core].load(Relaxed) <= number)
+                        .for_each(|_| spin_loop());
+                    let (verdict, _) =
+                        neap_sys::bpf::test_run(program, run, context.as_flattened(), &mut out).unwrap();
+                    (verdict, out)
+                };
+                Vec::from_iter(runs[core].iter().enumerate().map(run))
+            };
+            let (first, second) = std::thread::scope(|scope| {
+                let other = scope.spawn(|| relay(1));
+                (relay(0), other.join().unwrap())
+            });
+            for (verdict, out) in first.into_iter().chain(second) {
+                assert_eq!((verdict, kernel.opened(sent(&out, stride)).len()), (REDIRECT, 64));
+            }
         }
     });
 }
