@@ -39,6 +39,11 @@ need_namespaces() {
     fi
 }
 
+# Only root outside any user namespace can load the kernel's relay.
+is_real_root() {
+    [ "$(id -u)" = 0 ] && grep -Eq '^ *0 +0 +4294967295$' /proc/self/uid_map
+}
+
 # build_commit COMMIT: builds that commit's daemon under target/, and prints its path.
 build_commit() {
     need_compiler >&2

@@ -56,7 +56,7 @@ def judge(load: Callable[[], AnyRecord], forgeries: Forgeries[AnyRecord]) -> int
     print(f"Seed {record.operator['seed']}: {total - len(failed)} of {total} held.", *failed, sep="\n  not: ")
     if invalid:
         print("INVALID:", "; ".join(invalid))
-    return 2 if invalid else 1 if failed else 0
+    return 1 if failed else 2 if invalid else 0
 
 
 def report() -> int:

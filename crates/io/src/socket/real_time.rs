@@ -66,9 +66,11 @@ mod tests {
     /// The clock is made up, so that only the thread's own processor time counts, however busy the machine is.
     #[test]
     fn a_thread_leaves_real_time_while_it_takes_half_a_core_and_returns_after_a_calm_second() {
+        // The test may have been started at idle priority, which would pass for the operator's choice.
+        let is_permitted = scheduling::set_real_time(true).is_ok();
+        _ = scheduling::set_real_time(false);
         let mut now = Time(0);
         let mut thread = RealTime::new(now, true);
-        let is_permitted = thread.is_possible;
         let mut is_real_time_after = |busy_ms, elapsed_ms| {
             let until = neap_sys::thread_time() + Span::millis(busy_ms);
             while neap_sys::thread_time() < until {}
