@@ -29,10 +29,16 @@ pub const NARROW_MTU: u16 = 1320;
 pub const DEFAULT_METRICS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 6327);
 pub(crate) const NO_ID: NodeId = NodeId(0);
 pub const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
+pub const DEFAULT_STATE_DIR: &str = "/var/lib/neap";
 
 /// The history's place in `state_dir`. It has the id in its name, since a disk may be cloned from another node's, or shared with it.
 pub fn history_dir(id: NodeId) -> String {
     format!("history-{id}")
+}
+
+/// The same for the policy.
+pub(crate) fn policy_file(id: NodeId) -> String {
+    format!("policy-{id}")
 }
 
 #[derive(Clone, Debug, PartialEq)]

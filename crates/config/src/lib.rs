@@ -25,7 +25,8 @@ mod tenants;
 mod values;
 
 pub use self::config::{
-    Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, NARROW_MTU, PORT, history_dir,
+    Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_STATE_DIR, MAIN_TABLE, Metrics, NARROW_MTU, PORT,
+    history_dir,
 };
 pub use self::constraints::constraints;
 pub use self::exit_check::ExitCheck;

@@ -13,7 +13,10 @@ use toml::Spanned;
 
 use super::classes::RawClass;
 use super::config::GENERATED;
-use super::config::{Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, NO_ID, PORT, history_dir};
+use super::config::{
+    Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_STATE_DIR, MAIN_TABLE, Metrics, NO_ID, PORT, history_dir,
+    policy_file,
+};
 use super::parse_peers::{RawPeer, RawSeed};
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
 use super::policy::Signer;
@@ -24,8 +27,6 @@ use crate::keys::{PrivateKey, hide_keys};
 
 /// WireGuard's own time between handshakes.
 const REKEY_SECONDS: u16 = 120;
-/// A node that follows a policy must have a place to store it.
-const POLICY_STATE_DIR: &str = "/var/lib/neap";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -259,11 +260,12 @@ impl Source<'_> {
             copy_dscp: raw.copy_dscp.unwrap_or(false),
             classes: self.classes(&raw.class, policy_keys.is_empty().then_some(&tenants))?,
             tenants,
-            state_dir: raw
-                .state_dir
-                .map_or(Ok((!policy_keys.is_empty()).then(|| POLICY_STATE_DIR.into())), |it| {
-                    self.check("state_dir", &it, |it| self.state_dir(it, id))
-                })?,
+            state_dir: match raw.state_dir {
+                Some(dir) => self.check("state_dir", &dir, |it| self.state_dir(it, id))?,
+                // A policy must be stored, and what a node has stored must outlast the line that made it do so.
+                None => Some(PathBuf::from(DEFAULT_STATE_DIR))
+                    .filter(|dir| !policy_keys.is_empty() || has_state(dir, id)),
+            },
             control_socket: file("control_socket", raw.control_socket)?,
             change_log: file("change_log", raw.change_log)?,
             peers: self.peers(&raw.peer, &device)?,
@@ -314,10 +316,14 @@ impl Source<'_> {
         }
         let Some(former) = path(text)? else { return Ok(None) };
         let dir = self.file.with_file_name("").join(&former);
-        // The history's name shows whose state it is.
-        let is_used = |dir: &Path| dir.join(history_dir(id)).exists();
-        Ok(Some(if former.is_relative() && !is_used(&dir) && is_used(&former) { former } else { dir }))
+        let is_left_behind = former.is_relative() && !has_state(&dir, id) && has_state(&former, id);
+        Ok(Some(if is_left_behind { former } else { dir }))
     }
+}
+
+/// The names of the history and of the policy show whose state a directory has.
+fn has_state(dir: &Path, id: NodeId) -> bool {
+    [history_dir(id), policy_file(id)].iter().any(|name| dir.join(name).exists())
 }
 
 const OWN_TABLES: RangeInclusive<u32> = 6327..=6329;

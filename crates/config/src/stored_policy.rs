@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use crate::config::Config;
+use crate::config::{Config, policy_file};
 use crate::policy::Policy;
 
 impl Config {
-    /// It has the id in its name, since a directory may be shared with another node.
     pub fn policy_path(&self) -> Option<PathBuf> {
-        Some(self.state_dir.as_ref()?.join(format!("policy-{}", self.id)))
+        Some(self.state_dir.as_ref()?.join(policy_file(self.id)))
     }
 
     /// The stored policy, if there is one and this file follows none.

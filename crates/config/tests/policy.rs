@@ -412,6 +412,14 @@ fn slips_in_seeds_and_tags_are_named() {
 }
 
 #[test]
+fn files_of_format_1_name_their_state_dir_as_the_release_before_needs() {
+    let desk = Desk::new();
+    let inventory = chain(2).replace("config.state_dir = '/var/lib/neap'\n", "");
+    desk.write(&inventory.replace("[policy]", "[policy]\nformat = 1")).unwrap();
+    assert!(fs::read_to_string(desk.path("out/n1.toml")).unwrap().contains("state_dir = \"/var/lib/neap\""));
+}
+
+#[test]
 fn discover_reaches_the_policy_as_people_write_it_and_its_slips_are_named() {
     let with = |lines: &str| Desk::new().write(&format!("{}[discover]\n{lines}", chain(2)));
     for (lines, gain_us, most) in

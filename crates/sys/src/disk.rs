@@ -45,6 +45,16 @@ pub fn settle(file: &Path) -> io::Result<()> {
     sync(&File::open(path::absolute(file)?.with_file_name(""))?)
 }
 
+/// The same for an operator's file. That may be a link, lie on a file system that cannot be written, or lie in a directory
+/// that this user may not list. In the last case only the file itself is synced.
+pub fn settle_foreign(file: &Path) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+    [file, &file.canonicalize()?].into_iter().try_for_each(|path| match settle(path) {
+        Err(error) if matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) => Ok(()),
+        outcome => outcome,
+    })
+}
+
 /// Returns once the directory exists, and would outlast a power cut.
 pub fn make_directory(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)?;

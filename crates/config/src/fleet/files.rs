@@ -104,6 +104,10 @@ impl Inventory {
         if let Some(signing) = signing {
             let keys: Vec<_> = signing.trusted.iter().map(ToString::to_string).collect();
             settings.insert("policy_keys".into(), keys.into());
+            // The release that knows only format 1 has no default for this.
+            if !has_directory {
+                settings.entry("state_dir").or_insert(crate::DEFAULT_STATE_DIR.into());
+            }
             in_policy.extend(
                 ["announce", "announce_via_default"].into_iter().filter_map(|key| settings.remove_entry(key)),
             );

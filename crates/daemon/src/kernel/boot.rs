@@ -67,11 +67,12 @@ fn put_back(file: &Path, occasion: Occasion) -> anyhow::Result<()> {
     }
 }
 
-/// It is looked for in the `state_dir` that the file names, and then in the one that systemd gives the unit.
+/// It is looked for in the file's `state_dir` or else the default one, and then in the one that systemd gives the unit.
 fn last_in_force(file: &Path) -> Option<Config> {
     let named = Whereabouts::of(file);
     let of_unit = std::env::var_os("STATE_DIRECTORY").map(PathBuf::from);
-    named.state_dir.iter().chain(&of_unit).find_map(|dir| {
+    let own = named.state_dir.clone().unwrap_or(neap_config::DEFAULT_STATE_DIR.into());
+    [&own].into_iter().chain(&of_unit).find_map(|dir| {
         let config = Config::parse(file, &Store::outline_in(dir, named.id())?).ok()?;
         Some(Config { state_dir: Some(dir.clone()), ..config })
     })

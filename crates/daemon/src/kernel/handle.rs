@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, SyncSender};
@@ -63,6 +64,8 @@ pub struct Kernel {
     pub(super) policies: Mutex<Vec<Candidate>>,
     /// The clients that wait for the routes that they have asked for.
     pub(super) settling: Mutex<Vec<SyncSender<()>>>,
+    /// The configuration and the private key that the last reload has read.
+    pub reloaded_files: Mutex<Vec<PathBuf>>,
     /// Why the last reload was refused, if it was.
     pub reload_error: Mutex<Option<String>>,
 }
@@ -83,6 +86,7 @@ impl Kernel {
             reloads: Mutex::default(),
             policies: Mutex::default(),
             settling: Mutex::default(),
+            reloaded_files: Mutex::default(),
             reload_error: Mutex::default(),
         })
     }

@@ -176,6 +176,8 @@ impl KernelThread {
         plane.listen(&new)?;
         let file = file.to_string();
         self.adopt(reconciler, settings).context(file)?;
+        *self.shared.reloaded_files.lock() =
+            [&self.file].into_iter().chain(&new.encryption.key_file).cloned().collect();
         Ok(changes)
     }
 

@@ -3,6 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use anyhow::Context;
 use neap_api::control::errand::Errand;
 use neap_api::control::{Answer, Drained, Forgotten, Reloaded, Request, flows, history};
 use neap_history::Archive;
@@ -160,19 +161,28 @@ impl Daemon {
         }
     }
 
-    /// Waits until the state file has the new configuration's guards and peers. The reload is in force either way.
-    fn finish_reload(&self, mut changes: Vec<String>) -> Answer {
-        self.store.save();
-        self.store.wait_until_idle(RELOAD_WAITS);
-        let written = if self.store.is_idle() {
-            self.store.write()
-        } else {
-            Err(anyhow::anyhow!("the disk does not answer"))
-        };
-        if let Some(error) = written.err().filter(|_| self.store.is_kept && !changes.is_empty()) {
-            changes.push(format!("all this is in force, but the state could not be written: {error:#}"));
+    /// Waits until the next boot would have the new configuration too. The reload is in force either way.
+    fn finish_reload(&self, changes: Vec<String>) -> Answer {
+        match self.store_reload() {
+            Ok(()) => Answer::Reloaded(Reloaded { changes }),
+            Err(error) => Answer::refused(format_args!(
+                "the configuration is in force, but may not outlast a power cut: {error:#}"
+            )),
         }
-        Answer::Reloaded(Reloaded { changes })
+    }
+
+    /// The state has the guards and the peers. Whoever wrote the files has seldom waited for the disk.
+    fn store_reload(&self) -> anyhow::Result<()> {
+        if self.store.is_kept {
+            self.store.save();
+            self.store.wait_until_idle(RELOAD_WAITS);
+            anyhow::ensure!(self.store.is_idle(), "the disk does not answer");
+            self.store.write()?;
+        }
+        let files = self.kernel.reloaded_files.lock().clone();
+        files.iter().try_for_each(|file| {
+            neap_sys::disk::settle_foreign(file).with_context(|| file.display().to_string())
+        })
     }
 
     /// Waits until the kernel and the state file have lost the guards.

@@ -7,6 +7,7 @@ mod calls;
 mod causes;
 mod changing;
 mod claims;
+mod default_state;
 mod delay;
 mod draining;
 mod exit_checks;

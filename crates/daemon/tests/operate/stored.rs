@@ -282,5 +282,21 @@ fn a_reload_says_so_if_the_disk_does_not_answer() {
         crate::restarts::slow_down_disk(world, "100s");
     });
     world.configure(1, "protect = ['10.77.0.0/16']");
-    assert!(world.neap(1, "reload").contains("the disk does not answer"));
+    assert!(world.try_neap(1, "reload").unwrap_err().contains("the disk does not answer"));
+}
+
+/// The file that has just been copied may still be only in memory, and the next boot needs it.
+#[test]
+fn a_reload_fails_until_the_configuration_itself_is_on_the_disk() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        let strace = "strace -D -f -qq -o /dev/null -e trace=fsync -e inject=fsync:error=EIO -P";
+        let file = world.path(1, "toml");
+        fs::write(world.path(1, "prelude"), format!("set -- {strace} {file:?} \"$@\"")).unwrap();
+    });
+    world.configure(1, "drained = true");
+    for _ in 0..2 {
+        assert!(world.try_neap(1, "reload").unwrap_err().contains("1.toml"));
+    }
+    assert!(world.status(1).unwrap().drained);
 }
