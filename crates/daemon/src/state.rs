@@ -290,6 +290,7 @@ mod tests {
                 paths: [("lon".into(), path)].into(),
                 peers: [("wg1".into(), peer)].into(),
                 found: [].into(),
+                policy_version: Some(7),
             },
         };
         let host = HostSection {

@@ -59,7 +59,8 @@ impl Peers {
         let former_members = std::mem::replace(&mut self.members, new_members);
         let all = cx.config.peers.iter().cloned().chain(found.into_values());
         let all = Vec::from_iter(all.chain(members.into_iter().map(|it| it.1)));
-        for name in self.saved.follow_peers(&all) {
+        let may_lack = self.saved.is_ahead_of(&cx.config);
+        for name in self.saved.follow_peers(&all, may_lack) {
             let name = Plain(&name);
             tracing::warn!("{name}: its drain has ended, as the configuration no longer has that peer");
         }

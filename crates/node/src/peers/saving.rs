@@ -27,7 +27,11 @@ impl Peers {
             let Path { remote, local, socket, .. } = peer.dialer()?.locator.path()?;
             Some(KnownPath { remote, local, spare: socket != LISTENING })
         });
-        self.saved.drained_peers = self.by_name(|_, peer| peer.drained.then_some(())).into_keys().collect();
+        // The state may also have the drains of peers that are yet to come back.
+        for (name, is_drained) in self.by_name(|_, peer| Some(peer.drained)) {
+            let drained = &mut self.saved.drained_peers;
+            _ = if is_drained { drained.insert(name) } else { drained.remove(&name) };
+        }
         let neighbours =
             self.by_name(|link, _| self.last_neighbour_name(&cx.router, link).map(str::to_owned));
         for (name, neighbour) in neighbours {

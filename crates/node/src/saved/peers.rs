@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv6Addr, SocketAddrV6};
 
-use neap_config::{Bind, PeerConfig, PeerKind};
+use neap_config::{Bind, Config, PeerConfig, PeerKind};
 use neap_core::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,9 @@ pub struct SavedPeers {
     /// The nodes to which there are found tunnels.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub found: BTreeSet<NodeId>,
+    /// The version of the policy that these peers are by.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub policy_version: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,10 +91,22 @@ fn rename<T>(map: &mut BTreeMap<String, T>, new_names: &BTreeMap<String, &String
 }
 
 impl SavedPeers {
+    /// Takes the configuration's policy. Says whether that is missing or older than the state, as when its file was damaged. The node
+    /// may then lack peers that it is going to have again.
+    pub(crate) fn is_ahead_of(&mut self, config: &Config) -> bool {
+        let version = config.policy.as_ref().map(|it| it.version);
+        let is_ahead = config.follows_policy() && (version.is_none() || version < self.policy_version);
+        if !is_ahead {
+            self.policy_version = version;
+        }
+        is_ahead
+    }
+
     /// Moves what is known of each peer to the name that it has now. A peer that matches none by its ends and keys takes
     /// over what is left under its name. A drain that is then still left goes to all such peers that have its key, as
-    /// any of them may be that tunnel with other ends. Returns the names of the drained peers that are gone.
-    pub(crate) fn follow_peers(&mut self, peers: &[PeerConfig]) -> Vec<String> {
+    /// any of them may be that tunnel with other ends. Returns the names of the drained peers that are gone. If
+    /// the list `may_lack` some, their drains are kept for them instead.
+    pub(crate) fn follow_peers(&mut self, peers: &[PeerConfig], may_lack: bool) -> Vec<String> {
         let known = self.peers.iter().flat_map(|(name, it)| it.identities.iter().map(move |id| (id, name)));
         let known: BTreeMap<_, _> = known.collect();
         let (mut new_names, mut unmatched) = (BTreeMap::new(), Vec::new());
@@ -120,6 +135,10 @@ impl SavedPeers {
             self.drained_peers.extend(heirs);
         }
 
+        let is_awaited = |name: &mut String| may_lack && peers.iter().all(|it| it.name != *name);
+        let awaited = Vec::from_iter(gone.extract_if(.., is_awaited));
+        new_names.extend(awaited.iter().map(|name| (name.clone(), name)));
+        self.drained_peers.extend(awaited.iter().cloned());
         rename(&mut self.capacity_mbit, &new_names);
         rename(&mut self.paths, &new_names);
         rename(&mut self.peers, &new_names);
@@ -151,9 +170,9 @@ mod tests {
     /// The peers that are drained after a change, if `old` was before.
     fn drained_after(before: &[(u8, &str)], after: &[(u8, &str)]) -> Vec<String> {
         let mut saved = SavedPeers::default();
-        saved.follow_peers(&peers(before));
+        saved.follow_peers(&peers(before), false);
         saved.drained_peers.insert("old".into());
-        let gone = saved.follow_peers(&peers(after));
+        let gone = saved.follow_peers(&peers(after), false);
         assert_eq!(gone.is_empty(), !saved.drained_peers.is_empty());
         saved.drained_peers.into_iter().collect()
     }
@@ -169,12 +188,12 @@ mod tests {
     #[test]
     fn a_peer_that_is_given_another_endpoint_is_not_called_where_it_was() {
         let (mut saved, before) = (SavedPeers::default(), peers(&[(1, "old")]));
-        saved.follow_peers(&before);
+        saved.follow_peers(&before, false);
         let remote = "[2001:db8::1]:6328".parse().unwrap();
         saved.paths.insert("old".into(), KnownPath { remote, local: None, spare: false });
-        saved.follow_peers(&before);
+        saved.follow_peers(&before, false);
         assert_eq!(saved.paths.len(), 1);
-        saved.follow_peers(&[PeerConfig { name: "old".into(), ..peers(&[(1, "new")]).remove(0) }]);
+        saved.follow_peers(&[PeerConfig { name: "old".into(), ..peers(&[(1, "new")]).remove(0) }], false);
         assert_eq!(saved.paths.len(), 0);
     }
 }

@@ -359,6 +359,28 @@ fn nor_does_one_that_is_drained_as_it_may_be_about_to_stop() {
 }
 
 #[test]
+fn a_tunnels_drain_outlasts_a_start_with_an_older_policy_or_none_and_ends_with_its_removal() {
+    for is_lost in [true, false] {
+        let mut fleet = Fleet::directed(4, 4, &CHAIN);
+        let older = fleet.network[1].disk.policy.clone();
+        fleet.inventory += &tunnel(1, 3);
+        fleet.applied("");
+        fleet.network.drain(1, Some("node3"));
+        fleet.network.stop(1);
+        fleet.network[1].disk.policy = older.filter(|_| !is_lost);
+        fleet.network.start(1);
+        fleet.until_version(1, 2);
+        assert!(fleet.network.peer(1, "node3").drained);
+
+        fleet.unset(&tunnel(1, 3));
+        fleet.applied("");
+        fleet.inventory += &tunnel(1, 3);
+        fleet.applied("");
+        assert!(!fleet.network.peer(1, "node3").drained);
+    }
+}
+
+#[test]
 fn parting_nodes_that_are_not_heard_is_unknown() {
     let mut fleet = Fleet::directed(4, 4, &CHAIN);
     fleet.set_cut(2, 3, true);
