@@ -70,6 +70,22 @@ fn a_small_network_holds_the_pool_without_its_reserve_or_says_what_is_missing() 
 }
 
 #[test]
+fn no_id_counts_for_a_pool_whose_address_a_node_has() {
+    let desk = Desk::new();
+    let write = |addresses: &str| {
+        let lines = format!("config.addresses = [{addresses}]\n[[pool]]");
+        desk.write(&inventory(&[1], "size = 3").replace("[[pool]]", &lines)).unwrap().0
+    };
+    assert_eq!(blocks(&write("'10.9.0.3/32'")), [(1, 2, 2), (1, 4, 5)]);
+    let policy = write("'10.9.0.3/32', '10.9.0.4/32'");
+    assert_eq!(blocks(&policy), [(1, 2, 2), (1, 4, 6)]);
+    assert_eq!(
+        Vec::from_iter(policy.pools[0].ids().filter(|&it| policy.claim_on(it).is_some()).map(|it| it.0)),
+        [4]
+    );
+}
+
+#[test]
 fn times_are_read_as_people_write_them() {
     for (text, seconds) in
         [("10min", 600), ("10 m", 600), (" 90S", 90), ("1h 30min", 5400), ("2d", 172_800), ("1.5h", 5400)]

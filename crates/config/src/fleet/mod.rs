@@ -124,6 +124,7 @@ impl Plan {
         signing: &Signing,
         last: Option<Policy>,
         is_first: bool,
+        former_pools: &[String],
         warnings: &mut Vec<String>,
     ) -> anyhow::Result<()> {
         let file = self.out.join(POLICY_FILE);
@@ -140,7 +141,8 @@ impl Plan {
             text = sign(version + 1, &carried);
         }
         let mut policy = Policy::parse(&file, &text)?;
-        if let Some(lifted) = last.as_ref().map(|last| policy.lifted_after(last)).filter(|it| *it != carried)
+        if let Some(lifted) =
+            last.as_ref().map(|last| policy.lifted_after(last, former_pools)).filter(|it| *it != carried)
         {
             text = sign(policy.version, &lifted);
             policy = Policy::parse(&file, &text)?;
@@ -174,6 +176,7 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
     let policy_file = out.join(POLICY_FILE);
     let last = policy_file.symlink_metadata().is_ok().then(|| Policy::load(&policy_file)).transpose();
     last.iter().flatten().for_each(|last| ids.recall(last));
+    let former_pools = Vec::from_iter(ids.pools.keys().cloned());
     let source = Source { file: inventory, text: &text };
     let parse = |old: &Marked| Some((old.id, Config::parse(out, &old.text).ok()?));
     let files = || present.values().filter_map(parse).collect();
@@ -214,7 +217,7 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
                 "{error}. The next version follows from that file, so without it set `version` under [policy]"
             )
         })?;
-        plan.add_policy(&body, &signing, last, is_first, warnings)?;
+        plan.add_policy(&body, &signing, last, is_first, &former_pools, warnings)?;
     }
     for (name, config) in configs {
         let old = present.remove(&name).map(|old| old.text);

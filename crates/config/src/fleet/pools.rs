@@ -16,7 +16,7 @@ use super::tables::{Inventory, RawPool};
 use crate::config::Config;
 use crate::keys::PublicKey;
 use crate::parse_peers::MAX_PEERS;
-use crate::policy::{Block, Pool};
+use crate::policy::{Block, Claims, Pool};
 use crate::source::{Error, Source};
 use crate::values::{duration, network, node_name, routable, within};
 
@@ -51,6 +51,11 @@ impl Source<'_> {
         warnings: &mut Vec<String>,
     ) -> Result<Vec<Pool>, Error> {
         let mut pools: Vec<Pool> = Vec::new();
+        let further = nodes.iter().flat_map(|(_, it)| {
+            let addresses = it.addresses.iter().skip(networks.len()).map(|it| it.addr().into());
+            addresses.chain(it.announce.iter().chain(&it.announce_via_default).copied())
+        });
+        let claims = Claims::new(networks, further);
         for raw in &inventory.pool {
             let mut pool = self.pool(raw, inventory, nodes, networks, warnings)?;
             self.check("pool", &raw.name, |_| {
@@ -63,7 +68,7 @@ impl Source<'_> {
                 if at_site.map(|it| usize::from(it.size)).sum::<usize>() + others > MAX_PEERS {
                     return Err(format!("would give a gateway over {MAX_PEERS} tunnels; lower its `size`"));
                 }
-                set_aside(&mut pool, networks, ids, warnings)
+                set_aside(&mut pool, networks, &claims, ids, warnings)
             })?;
             pools.push(pool);
         }
@@ -139,10 +144,11 @@ impl Source<'_> {
 }
 
 /// Gives each gateway so many ids that the others can fill the pool without any one of them. No id is ever taken back, since
-/// a gateway with an older policy may still give it out.
+/// a gateway with an older policy may still give it out. One whose address a node has does not count.
 fn set_aside(
     pool: &mut Pool,
     networks: &[IpNet],
+    claims: &Claims,
     ids: &mut Ids,
     warnings: &mut Vec<String>,
 ) -> Result<(), String> {
@@ -154,14 +160,22 @@ fn set_aside(
     let fits =
         |id: u16| networks.iter().all(|&it| numbered(it, NodeId(id)).is_some_and(|ip| ip != it.broadcast()));
     let used = ids.used();
-    let free = Vec::from_iter((1..=u16::MAX).take_while(|&id| fits(id)).filter(|id| !used.contains(id)));
+    let is_usable = |id: &u16| claims.on(NodeId(*id)).is_none();
+    let free = (1..=u16::MAX).take_while(|&id| fits(id)).filter(|id| !used.contains(id));
+    let free = Vec::from_iter(free.filter(is_usable));
     let blocks = ids.pools.entry(pool.name.clone()).or_default();
     if let Some(Block { last, .. }) = blocks.iter().find(|it| !fits(it.last)) {
         return Err(format!("has the id {last}, which is past the end of `networks`; widen those"));
     }
     let lacking = |sharers: usize| {
-        let has =
-            |gateway| blocks.iter().filter(move |it| it.gateway == gateway).flat_map(Block::numbers).count();
+        let has = |gateway| {
+            blocks
+                .iter()
+                .filter(move |it| it.gateway == gateway)
+                .flat_map(Block::numbers)
+                .filter(is_usable)
+                .count()
+        };
         let share = usize::from(pool.size).div_ceil(sharers.max(1));
         Vec::from_iter(pool.gateways.iter().flat_map(|&it| (has(it)..share).map(move |_| it)))
     };

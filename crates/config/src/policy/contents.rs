@@ -15,7 +15,7 @@ use toml::Spanned;
 use super::change::{self, Change};
 use super::directory::{self, Directory, Leg};
 use super::envelope::{Endorsement, Envelope, Format, digest, pack, unpack, verify};
-use super::pools::Pool;
+use super::pools::{Claims, Pool};
 use super::signer::Signer;
 use crate::classes::RawClass;
 use crate::discover::RawDiscover;
@@ -53,6 +53,7 @@ pub struct Policy {
     pub exit_check: Vec<ExitCheck>,
     pub discover: Option<Rules>,
     pub pools: Vec<Pool>,
+    claims: Claims,
     pub classes: Vec<Class>,
     pub tenants: Vec<Tenant>,
     /// Each with the node's name, which is empty if the inventory no longer has it.
@@ -211,6 +212,11 @@ impl Policy {
         self.pools.iter().find(|it| it.block_of(node).is_some())
     }
 
+    /// The address or network of a node, revoked or not, that a member with this id would draw traffic from.
+    pub fn claim_on(&self, id: NodeId) -> Option<IpNet> {
+        self.claims.on(id)
+    }
+
     /// The peer that a found tunnel to the node would be, or a member's tunnel to it. There is none for a node without a valid key.
     pub fn found_peer(&self, node: NodeId) -> Option<PeerConfig> {
         let place = self.directory.as_ref()?.places.get(&node)?;
@@ -281,7 +287,8 @@ impl Source<'_> {
         let prefixes = |(key, list): (_, &Vec<_>)| {
             Ok((id("revoked_prefixes", key)?, networks("revoked_prefixes", list)?))
         };
-        let revoked_prefixes = raw.revoked_prefixes.iter().map(prefixes).collect::<Result<_, _>>()?;
+        let revoked_prefixes: BTreeMap<_, Vec<_>> =
+            raw.revoked_prefixes.iter().map(prefixes).collect::<Result<_, _>>()?;
         let listed = revoked_ids.keys().map(|id| format!("{id}\n"));
         let listed: String = listed.chain(revoked_keys.iter().map(|key| format!("{key}\n"))).collect();
         let revoked = revoked_ids.keys().copied().collect();
@@ -290,7 +297,10 @@ impl Source<'_> {
         for pool in raw.pool.iter().filter(|it| !it.may_announce.is_empty()) {
             origins.nodes.extend(pool.ids().map(|id| (id, pool.may_announce.clone())));
         }
+        let listed_prefixes = nodes.values().flat_map(|it| it.networks().chain(it.addresses.iter().copied()));
+        let all_prefixes = listed_prefixes.chain(revoked_prefixes.values().flatten().copied());
         Ok(Policy {
+            claims: Claims::new(&origins.by_id, all_prefixes),
             format,
             version: raw.version.get(),
             digest: digest(whole.as_bytes()),

@@ -19,7 +19,17 @@ struct Revocation {
     closed_by: Option<NodeId>,
 }
 
+/// To remove a pool revokes its members and its tokens. They know it only by its name, so to use that again lifts this.
+fn pool_revocation(pool: &str) -> String {
+    format!("the pool {pool} with its former members and tokens")
+}
+
 impl Policy {
+    /// The names of the pools that this policy has and the other lacks.
+    fn pools_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a String> {
+        self.pools.iter().map(|it| &it.name).filter(|&name| other.pools.iter().all(|it| it.name != *name))
+    }
+
     /// What this policy revokes and the other does not list.
     fn revoked_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Revocation> {
         let ids = self.revoked_ids.iter().filter(|(id, _)| !other.revoked_ids.contains_key(id));
@@ -49,9 +59,11 @@ impl Policy {
             .filter(|it| it.closed_by.is_none_or(|id| !other.revoked_ids.contains_key(&id)))
     }
 
-    /// The ids, keys and tunnels that `earlier` revokes and this does not, in words.
+    /// The ids, keys, tunnels and pools that `earlier` revokes and this does not, in words.
     pub fn reinstated_since(&self, earlier: &Self) -> Vec<String> {
-        earlier.barred_beyond(self).map(|it| it.words).collect()
+        let pools = self.pools_beyond(earlier).map(|it| pool_revocation(it));
+        let pools = pools.filter(|it| self.lifted.contains_key(it)).map(|it| Plain(&it).to_string());
+        earlier.barred_beyond(self).map(|it| it.words).chain(pools).collect()
     }
 
     /// The interfaces that this policy closes and the other leaves open, in words.
@@ -64,15 +76,20 @@ impl Policy {
         let mut missed = self.lifted.clone();
         missed.retain(|_, version| held.is_none_or(|held| *version > held.version));
         held.iter().flat_map(|held| held.revoked_beyond(self)).for_each(|it| _ = missed.remove(&it.name));
+        held.iter()
+            .flat_map(|held| self.pools_beyond(held))
+            .for_each(|it| _ = missed.remove(&pool_revocation(it)));
         let known = held.iter().flat_map(|held| self.reinstated_since(held));
         known.chain(missed.keys().map(|name| Plain(name).to_string())).collect()
     }
 
-    /// What this policy must name as lifted, as the successor of `last`.
-    pub(crate) fn lifted_after(&self, last: &Self) -> Lifted {
+    /// What this policy must name as lifted, as the successor of `last`. The fleet has had the `former_pools` at some time.
+    pub(crate) fn lifted_after(&self, last: &Self, former_pools: &[String]) -> Lifted {
         let mut lifted = last.lifted.clone();
         self.revoked_beyond(last).for_each(|it| _ = lifted.remove(&it.name));
         lifted.extend(last.revoked_beyond(self).map(|it| (it.name, self.version)));
+        let returning = self.pools_beyond(last).filter(|it| former_pools.contains(it));
+        lifted.extend(returning.map(|it| (pool_revocation(it), self.version)));
         lifted
     }
 

@@ -18,5 +18,6 @@ pub use self::contents::{Member, Policy};
 pub use self::directory::{Directory, Leg, Place};
 pub use self::envelope::{Endorsement, Format, MAX_PACKED, digest, seal};
 pub use self::lifted::OVERLOOKS;
+pub(crate) use self::pools::Claims;
 pub use self::pools::{Block, Pool};
 pub use self::signer::{Signer, SigningKey};

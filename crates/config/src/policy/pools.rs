@@ -2,10 +2,12 @@
 //!
 //! A policy lists no members. It only says whose word makes one, so it does not change when a server joins or leaves.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
 use neap_core::{NodeId, Span};
+use neap_packet::numbered;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::PublicKey;
@@ -59,5 +61,30 @@ impl Pool {
 
     pub fn ids(&self) -> impl Iterator<Item = NodeId> {
         self.blocks.iter().flat_map(Block::numbers).map(NodeId)
+    }
+}
+
+/// The addresses and networks of listed nodes that lie inside the fleet's `networks`. No member may have an address among them.
+pub struct Claims {
+    networks: Vec<IpNet>,
+    prefixes: BTreeSet<IpNet>,
+}
+
+impl Claims {
+    pub(crate) fn new(networks: &[IpNet], prefixes: impl Iterator<Item = IpNet>) -> Self {
+        let is_inside =
+            |it: &IpNet| networks.iter().any(|network| network.contains(it) && network.trunc() != *it);
+        Self {
+            networks: networks.into(),
+            prefixes: prefixes.map(|it| it.trunc()).filter(is_inside).collect(),
+        }
+    }
+
+    /// The narrowest that has an address of this id.
+    pub fn on(&self, id: NodeId) -> Option<IpNet> {
+        let addresses =
+            self.networks.iter().filter(|_| !self.prefixes.is_empty()).filter_map(|&it| numbered(it, id));
+        let around = addresses.flat_map(|it| std::iter::successors(Some(it.into()), IpNet::supernet));
+        around.filter(|it| self.prefixes.contains(it)).min_by_key(|it| it.max_prefix_len() - it.prefix_len())
     }
 }
