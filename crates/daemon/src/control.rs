@@ -55,8 +55,6 @@ pub struct ControlThread {
     /// The requests that the node has yet to answer.
     clients: BTreeMap<ClientId, SyncSender<Answer>>,
     last_client: ClientId,
-    /// The node has asked for a save, and has not been told that it is over.
-    is_saving: bool,
     has_exited: bool,
     seat_end: Option<SeatEnd>,
     lag: ReadingLag,
@@ -104,7 +102,6 @@ impl ControlThread {
             key_workers,
             clients: BTreeMap::new(),
             last_client: ClientId(0),
-            is_saving: false,
             has_exited: false,
             seat_end: None,
             lag: ReadingLag::default(),
@@ -191,10 +188,6 @@ impl ControlThread {
         self.node.handle(now, Input::UnreadSince(unread_since));
         self.take_facts(now);
         self.io.relay.collect();
-        if self.is_saving && self.io.store.is_idle() {
-            self.is_saving = false;
-            self.give(now, Input::Saved);
-        }
         for done in inputs.key_work.drain(..) {
             self.give(now, Input::KeyWorkDone(done));
         }
@@ -248,6 +241,7 @@ impl ControlThread {
             }
             Command::PolicyChecked(outcome) => self.give(now, Input::PolicyChecked(outcome)),
             Command::PolicyStored(digest, outcome) => self.give(now, Input::PolicyStored(digest, outcome)),
+            Command::Saved(number, is_written) => self.give(now, Input::Saved { number, is_written }),
             Command::Leave => self.give(now, Input::Stop),
             Command::Fail(error) => return Err(error),
         }
@@ -275,10 +269,7 @@ impl ControlThread {
             Output::Host(request) => self.io.kernel.request(request),
             Output::Answer(client, answer) => drop(self.take_client(client).send(answer)),
             Output::Update(update) => self.io.store.update_node(update),
-            Output::Save => {
-                self.is_saving = true;
-                self.io.store.save();
-            }
+            Output::Save(number) => self.io.store.save_for_node(number),
             Output::AvoidSlowWrites => self.io.store.close(),
             Output::Change(time, line) => {
                 if let Some(log) = &mut self.io.change_log {

@@ -34,6 +34,8 @@ pub enum Command {
     /// These two are as in [`neap_node::Input`].
     PolicyChecked(Result<(), String>),
     PolicyStored(u64, Result<(), String>),
+    /// The node's save of this number has been tried, and whether it is on the disk.
+    Saved(u64, bool),
     Leave,
     /// Another thread cannot go on.
     Fail(anyhow::Error),

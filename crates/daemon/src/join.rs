@@ -1,4 +1,7 @@
 //! `neap join`: makes a server's key, asks a gateway for a seat, and writes the configuration. It keeps nothing of the token.
+//!
+//! Each try has a new key, so no two servers share one, even if their image was made after a try that failed. It first gives up
+//! any seat of the last try's key, whose pass it finds in a file that stays until a try has succeeded.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Read};
@@ -12,9 +15,9 @@ use neap_api::text::Plain;
 use neap_cli::io::print;
 use neap_config::keys::{PrivateKey, hide_keys, keygen};
 use neap_config::{Config, Settings, disk, node_name};
-use neap_core::Span;
+use neap_core::{Span, Time};
 use neap_node::{Joining, SeatEnd};
-use neap_pool::{Applicant, Bearings, Pass, Seat, Token};
+use neap_pool::{Applicant, Bearings, Pass, Refusal, Seat, Token};
 use nix::unistd::User;
 use toml::{Table, Value};
 use zeroize::Zeroizing;
@@ -50,41 +53,60 @@ pub fn join(args: &Args) -> anyhow::Result<()> {
     let token = read_token(&args.token_file)?;
     let name =
         node_name(&args.name).map_err(|why| anyhow!("--name: `{}` {why}", Plain(&hide_keys(&args.name))))?;
-    let (own, has_left) = own_settings(args)?;
-    let expires = token.invitation.expires;
+    let (own, former_pass) = own_settings(args)?;
+    let [key_file, try_file] = ["key", "joining"].map(|it| args.config.with_extension(it));
     ensure!(
-        Timestamp::now() < expires,
-        "the token has expired, at {expires:.0}; make a new one with `neap invite`"
+        ![&key_file, &try_file].contains(&&args.config),
+        "--config: the key needs that name; end it in .toml"
     );
-    let key_file = args.config.with_extension("key");
-    ensure!(key_file != args.config, "--config: the key needs that name; end it in .toml");
     let text = |seat: &str| file_text(&name, seat, &key_file, &token.bearings) + &own;
-    let draft = Config::parse(&args.config, &text(""))?;
-    if has_left {
-        let _ = fs::remove_file(&key_file);
+    let mut gateways = Gateways::new(Config::parse(&args.config, &text(""))?, &token)?;
+    let pass_for = |key: &PrivateKey| token.pass(&name, key.public).expect("the name has been checked");
+    let last_try = fs::read(&try_file).ok().and_then(|it| Pass::decode(&it));
+    let former_key = PrivateKey::load(&key_file).ok();
+    let former_pass = last_try
+        .into_iter()
+        .chain(former_pass)
+        .find(|pass| former_key.as_ref().is_some_and(|it| it.public == pass.key));
+    if let Some(key) = former_key {
+        gateways.give_up(former_pass.clone().unwrap_or_else(|| pass_for(&key)), key)?;
     }
-    // The key outlasts a command that was cut short, so that the next is given the same seat.
-    let public = keygen(&key_file)?;
-    if let Some(user) = User::from_name(PACKAGE.0)?
-        .filter(|_| path::absolute(&key_file).is_ok_and(|it| it.starts_with(PACKAGE.1)))
-    {
-        chown(&key_file, Some(user.uid.as_raw()), None)
-            .with_context(|| format!("cannot give {} to the user {}", key_file.display(), PACKAGE.0))?;
-    }
-    let key = PrivateKey::load(&key_file).map_err(|why| anyhow!("{} {why}", key_file.display()))?;
-    let seat = ask(&draft, key, token.pass(&name, public).expect("the name has been checked"))?;
+    let key = make_key(&key_file, former_pass.is_some())?;
+    let pass = pass_for(&key);
+    neap_sys::disk::replace(&try_file, pass.bytes())
+        .with_context(|| format!("cannot write {}", try_file.display()))?;
+    let seat = gateways.ask_for_seat(pass, key)?;
     disk::replace_among_others(&[(
         args.config.canonicalize().unwrap_or(args.config.clone()),
         &text(&seat.text()),
     )])?;
     // The daemon's user must be able to read it, whatever the umask. It has no secret.
     fs::set_permissions(&args.config, Permissions::from_mode(0o644))?;
+    let _ = fs::remove_file(&try_file);
     let (name, pool) = (Plain(&name), Plain(&token.invitation.pool));
     print(&format!(
         "{name} has joined {pool} with the id {}; start the daemon with {}",
         seat.id,
         args.config.display()
     ))
+}
+
+/// A key that is there, and that this command `has_made`, is replaced. Any other is kept under another name.
+fn make_key(file: &Path, has_made: bool) -> anyhow::Result<PrivateKey> {
+    if file.symlink_metadata().is_ok() {
+        let mut names = (1..).map(|number| file.with_added_extension(format!("former-{number}")));
+        let aside = names.find(|it| it.symlink_metadata().is_err()).expect("the numbers do not run out");
+        let outcome = if has_made { fs::remove_file(file) } else { fs::rename(file, aside) };
+        outcome.with_context(|| format!("cannot replace {}", file.display()))?;
+    }
+    keygen(file)?;
+    let is_the_packages = path::absolute(file).is_ok_and(|it| it.starts_with(PACKAGE.1));
+    if let Some(user) = User::from_name(PACKAGE.0)?.filter(|_| is_the_packages) {
+        chown(file, Some(user.uid.as_raw()), None)
+            .and_then(|()| neap_sys::disk::settle(file))
+            .with_context(|| format!("cannot give {} to the user {}", file.display(), PACKAGE.0))?;
+    }
+    PrivateKey::load(file).map_err(|why| anyhow!("{} {why}", file.display()))
 }
 
 fn read_token(file: &Path) -> anyhow::Result<Token> {
@@ -101,8 +123,8 @@ fn read_token(file: &Path) -> anyhow::Result<Token> {
     Token::read(&bytes).map_err(|why| anyhow!("{file} {why}"))
 }
 
-/// What is to stay of the file that is there, and whether that is of a member which has left. Fails if it is another node's.
-fn own_settings(Args { config: file, state_dir, .. }: &Args) -> anyhow::Result<(String, bool)> {
+/// What is to stay of the file that is there, and its pass if it is of a member which has left. Fails if it is another node's.
+fn own_settings(Args { config: file, state_dir, .. }: &Args) -> anyhow::Result<(String, Option<Pass>)> {
     let mut text = match fs::read_to_string(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
         text => text.with_context(|| format!("cannot read {}", file.display()))?,
@@ -141,7 +163,7 @@ fn own_settings(Args { config: file, state_dir, .. }: &Args) -> anyhow::Result<(
             Value::from(dir.context("--state-dir: name a directory, in UTF-8")?)
         );
     }
-    Ok((text, last.is_some()))
+    Ok((text, last.map(|it| it.0.pass)))
 }
 
 /// It has no [table], so that any key may follow.
@@ -167,24 +189,63 @@ fn file_text(name: &str, seat: &str, key_file: &Path, bearings: &Bearings) -> St
     )
 }
 
-fn ask(config: &Config, key: PrivateKey, pass: Pass) -> anyhow::Result<Arc<Seat>> {
-    let (name, pool) = (Plain(&config.name), Plain(&pass.invitation.pool).to_string());
-    let mut joining = Joining::new(Settings::new(config.clone(), None), key, Applicant::new(pass), false);
-    let (mut socket, end) = (VisitSocket::bind(0)?, neap_sys::now() + PATIENCE);
-    joining.advance(neap_sys::now());
-    let refusal = loop {
-        socket.advance(&mut joining);
-        match joining.outcome.clone().transpose() {
-            Ok(Some(seat)) => return Ok(seat),
-            Err(why) if !why.is_passing() => break Some(why),
-            outcome if neap_sys::now() >= end => break outcome.err(),
-            _ => {}
+/// The gateways that a token names, and how long they are waited for.
+struct Gateways<'a> {
+    config: Config,
+    token: &'a Token,
+    socket: VisitSocket,
+    end: Time,
+}
+
+impl<'a> Gateways<'a> {
+    fn new(config: Config, token: &'a Token) -> io::Result<Self> {
+        Ok(Self { config, token, socket: VisitSocket::bind(0)?, end: neap_sys::now() + PATIENCE })
+    }
+
+    fn give_up(&mut self, pass: Pass, key: PrivateKey) -> anyhow::Result<()> {
+        self.call(key, Applicant::giving_up(pass), |it| it.has_given_up(neap_sys::now()).then_some(Ok(())))
+    }
+
+    fn ask_for_seat(&mut self, pass: Pass, key: PrivateKey) -> anyhow::Result<Arc<Seat>> {
+        self.call(key, Applicant::new(pass), |it| it.outcome.clone())
+    }
+
+    /// Goes on until the `outcome` is a success or a refusal that lasts.
+    fn call<T>(
+        &mut self,
+        key: PrivateKey,
+        applicant: Applicant,
+        outcome: impl Fn(&Joining) -> Option<Result<T, Refusal>>,
+    ) -> anyhow::Result<T> {
+        let mut joining = Joining::new(Settings::new(self.config.clone(), None), key, applicant, false);
+        joining.advance(neap_sys::now());
+        loop {
+            self.socket.advance(&mut joining);
+            match outcome(&joining).transpose() {
+                Ok(Some(result)) => return Ok(result),
+                Err(why) if !why.is_passing() => return Err(self.failure(Some(why))),
+                outcome if neap_sys::now() >= self.end => return Err(self.failure(outcome.err())),
+                _ => {}
+            }
         }
-    };
-    let seeds = Vec::from_iter(config.seeds.iter().flatten().map(|it| it.endpoint.to_string()));
-    let silence = format!(
-        "no gateway answers at {}; either none runs, or UDP does not get there, or the token is another fleet's",
-        seeds.join(", ")
-    );
-    bail!("{name} cannot join {pool}: {}", refusal.map_or(silence, |it| it.to_string()))
+    }
+
+    /// Only a gateway decides whether a token has expired, as this host's clock may be wrong.
+    fn failure(&self, refusal: Option<Refusal>) -> anyhow::Error {
+        let (name, invitation) = (Plain(&self.config.name), &self.token.invitation);
+        let seeds = Vec::from_iter(self.config.seeds.iter().flatten().map(|it| it.endpoint.to_string()));
+        let mut why = refusal.map_or_else(
+            || {
+                format!(
+                    "no gateway answers at {}; either none runs, or UDP does not get there, or the token is another fleet's",
+                    seeds.join(", ")
+                )
+            },
+            |it| it.to_string(),
+        );
+        if refusal.is_none() && Timestamp::now() >= invitation.expires {
+            why += &format!(". By this host's clock the token has expired, at {:.0}", invitation.expires);
+        }
+        anyhow!("{name} cannot join {}: {why}", Plain(&invitation.pool))
+    }
 }

@@ -3,6 +3,7 @@
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 use std::{env, fs};
 
 use anyhow::{Context, ensure};
@@ -11,6 +12,7 @@ use neap_config::{Config, Settings, history_dir};
 use neap_core::{NodeId, Span};
 use neap_node::{Joining, SeatEnd};
 use neap_pool::{Applicant, Seat};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::visiting::VisitSocket;
@@ -40,11 +42,42 @@ pub fn last_seat(config: &Config) -> Option<(Seat, Option<SeatEnd>)> {
     noted().or(Some((first, None)))
 }
 
-pub fn note(config: &Config, end: Option<SeatEnd>) {
-    let Some((path, seat)) = note_path(config).zip(config.seat.clone()) else { return };
+fn note(config: &Config, end: Option<SeatEnd>) -> anyhow::Result<()> {
+    let Some((path, seat)) = note_path(config).zip(config.seat.clone()) else { return Ok(()) };
     let text = serde_json::to_vec(&Note { seat, end }).expect("plain data serialises");
-    if let Err(error) = neap_sys::disk::replace(&path, &text) {
-        tracing::warn!("cannot write {}: {error}", path.display());
+    neap_sys::disk::replace(&path, &text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// For what the gateways know too, so that a start without it only takes longer.
+fn note_or_warn(config: &Config, end: Option<SeatEnd>) {
+    note(config, end).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+}
+
+/// The note of a running daemon, which two threads write.
+pub struct SeatFile {
+    config: Arc<Config>,
+    has_left: Mutex<bool>,
+}
+
+impl SeatFile {
+    pub fn new(config: Arc<Config>) -> Self {
+        Self { config, has_left: false.into() }
+    }
+
+    /// Returns once no later start will run by this seat or ask for another.
+    pub fn note_left(&self) -> anyhow::Result<()> {
+        let mut has_left = self.has_left.lock();
+        *has_left = true;
+        note(&self.config, Some(SeatEnd::Left))
+    }
+
+    /// Says whether the member is to ask for another seat. One that has left meanwhile is not.
+    pub fn note_lost(&self) -> bool {
+        let has_left = self.has_left.lock();
+        if !*has_left {
+            note_or_warn(&self.config, Some(SeatEnd::Lost));
+        }
+        !*has_left
     }
 }
 
@@ -84,14 +117,16 @@ fn tell_manager(message: &str) {
 /// Waits until a gateway has confirmed the member's seat or given it another, so that it never runs by an id that an old disk
 /// tells of. Gives nothing if the member has left, or is told to stop first.
 pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
-    check(&file)?;
-    let ((last, end), key) = last_seat(&file).zip(file.encryption.key.clone()).expect("the check has passed");
-    if end == Some(SeatEnd::Left) {
+    // A later join that failed has replaced the key, so this comes before the check.
+    let last = last_seat(&file);
+    if last.as_ref().is_some_and(|it| it.1 == Some(SeatEnd::Left)) {
         tracing::warn!("not starting, as this server has left its pool; run `neap join` to join again");
         // A service that exits before it is ready has failed, and would be started again and again.
         tell_manager("READY=1\n");
         return Ok(None);
     }
+    check(&file)?;
+    let ((last, end), key) = last.zip(file.encryption.key.clone()).expect("the check has passed");
     let (pool, last_text) = (Plain(&last.pass.invitation.pool).to_string(), last.text());
     let last_id = last.id;
     let applicant = Applicant::with_seat(last.into(), end.is_some());
@@ -104,7 +139,7 @@ pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
         if let Some(settings) = joining.settings() {
             if settings.in_force.seat.as_ref() != Some(&last_text) {
                 move_history(&settings.in_force, last_id);
-                note(&settings.in_force, None);
+                note_or_warn(&settings.in_force, None);
             }
             return Ok(Some(settings));
         }

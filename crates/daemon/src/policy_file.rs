@@ -9,6 +9,7 @@ use std::{fs, io, thread};
 
 use neap_config::policy::Policy;
 use neap_config::{Config, Settings, disk, fleet};
+use neap_pool::Seat;
 
 use crate::inbox::{Command, Inbox};
 
@@ -17,9 +18,15 @@ const CHECK_EVERY: Duration = Duration::from_secs(2);
 
 /// Joins a node's file with the policy that its last run stored, or with a newer one that was put there for its start.
 pub fn settings(file: Config) -> Settings {
+    let signer = file.seat.as_deref().and_then(Seat::parse).map(|it| it.pass.invitation.signer);
     let read = |path: Option<PathBuf>| {
         let path = path.filter(|path| file.follows_policy() && path.is_file())?;
-        Policy::load(&path).inspect_err(|error| tracing::error!("starting without {error}")).ok()
+        let policy =
+            Policy::load(&path).inspect_err(|error| tracing::error!("starting without {error}")).ok();
+        // A server may have been a member of another fleet before.
+        policy.filter(|it| {
+            signer.is_none_or(|key| it.signers.contains(&key) || it.is_vouched_for_by(&file.policy_keys))
+        })
     };
     let dir = file.state_dir.clone();
     let all = Vec::from_iter(dir.iter().flat_map(|dir| disk::newest_first(dir, is_stored)));

@@ -97,9 +97,9 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     );
     let history_dir = config.state_dir.as_ref().map(|dir| dir.join(neap_config::history_dir(config.id)));
     let history = Arc::new(Archive::new(history_dir.as_deref()));
-    let daemon =
-        Daemon { inbox, kernel: kernel_thread.shared.clone(), store, history, at_disk: Arc::default() };
-    let Daemon { inbox, kernel, store, history, .. } = daemon.clone();
+    let (kernel, seat) = (kernel_thread.shared.clone(), Arc::new(member::SeatFile::new(config.clone())));
+    let daemon = Daemon { inbox, kernel, store, history, seat, at_disk: Arc::default() };
+    let Daemon { inbox, kernel, store, history, seat, .. } = daemon.clone();
     let channels = Channels {
         inbox,
         plane: plane.clone(),
@@ -124,13 +124,13 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     spawn("forward", &inbox, move |_| socket::run(shared, sockets, relay, device, unsent, busy_poll))?;
     let shared = plane.clone();
     thread::Builder::new().name("stand-in".into()).spawn(move || crate::stand_in::run(&shared))?;
-    spawn("state", &inbox, move |_| store.keep_saving())?;
+    spawn("state", &inbox, move |inbox| {
+        store.keep_saving(|number, is_written| inbox.command(Command::Saved(number, is_written)))
+    })?;
     let shared = plane.clone();
     spawn("kernel", &inbox, move |_| kernel_thread.run(take_over, &shared))?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon, &plane)?))?;
-    let Some(end) = control.run()? else { return Ok(()) };
-    member::note(&config, Some(end));
-    if end == SeatEnd::Left || crate::stop::has_begun() {
+    if control.run()? != Some(SeatEnd::Lost) || !seat.note_lost() || crate::stop::has_begun() {
         return Ok(());
     }
     drop(log);

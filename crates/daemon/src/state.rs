@@ -40,6 +40,8 @@ pub struct Store {
 struct Saving {
     is_due: bool,
     is_busy: bool,
+    /// The number of the node's last save, until the write for it begins.
+    number: Option<u64>,
     /// The last write took long.
     is_slow: bool,
     /// The daemon is about to exit, and packets wait until it has.
@@ -113,8 +115,15 @@ impl Store {
         self.wake.notify_one();
     }
 
-    /// The work of a thread of its own, so that a slow disk holds up no route.
-    pub fn keep_saving(&self) -> ! {
+    /// The same for the node, which numbers its saves.
+    pub fn save_for_node(&self, number: u64) {
+        self.saving.lock().number = Some(number);
+        self.save();
+    }
+
+    /// The work of a thread of its own, so that a slow disk holds up no route. It `tell`s of each of the node's saves whether the
+    /// next run will have all that is meant to be kept.
+    pub fn keep_saving(&self, tell: impl Fn(u64, bool)) -> ! {
         let mut has_failed = false;
         loop {
             let mut saving = self.saving.lock();
@@ -126,9 +135,11 @@ impl Store {
                 self.wake.wait_while(&mut saving, is_idle);
             }
             saving.is_busy = true;
+            let (number, is_skipped) = (saving.number.take(), saving.is_closed && saving.is_slow);
             drop(saving);
             // A failure has been logged.
-            has_failed = self.flush().is_err() && self.is_kept;
+            has_failed = !is_skipped && self.write().is_err() && self.is_kept;
+            number.into_iter().for_each(|it| tell(it, !is_skipped && !has_failed));
         }
     }
 
@@ -163,12 +174,6 @@ impl Store {
             file.written().map(drains).filter(|_| file.is_on_disk())
         });
         if Some(self.with(|state| drains(state))) == written { Ok(()) } else { self.write() }
-    }
-
-    /// Brings the file up to date, so it may wait for the disk.
-    fn flush(&self) -> anyhow::Result<()> {
-        let is_skipped = matches!(*self.saving.lock(), Saving { is_closed: true, is_slow: true, .. });
-        if is_skipped { Ok(()) } else { self.write() }
     }
 
     /// Waits until the file is up to date. The first of a run of failures is logged.
@@ -312,8 +317,8 @@ mod tests {
         };
         let [first, second] = [1, 2].map(|id| Store::open(Some(&dir), NodeId(id)));
         [&first, &second].iter().for_each(|store| store.with(|latest| *latest = state.clone()));
-        first.flush().unwrap();
-        assert!(format!("{:#}", second.flush().unwrap_err()).contains("another daemon"));
+        first.write().unwrap();
+        assert!(format!("{:#}", second.write().unwrap_err()).contains("another daemon"));
         assert_eq!([opened(&dir, 1), opened(&dir, 2)], [state, State::default()]);
     }
 
@@ -322,11 +327,11 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(Some(dir.path()), NodeId(1));
         store.with(|state| state.host.guards.push("10.1.0.0/24".parse().unwrap()));
-        store.flush().unwrap();
+        store.write().unwrap();
         // This draft can be written, but not synced.
         std::os::unix::fs::symlink("/dev/null", dir.path().join("state.json.new")).unwrap();
         store.with(|state| state.host.guards.push("10.2.0.0/24".parse().unwrap()));
-        assert!(store.flush().is_err());
+        assert!(store.write().is_err());
         assert_eq!(opened(dir.path(), 1).host.guards.len(), 1);
     }
 
@@ -337,7 +342,7 @@ mod tests {
         let store = Store::open(Some(&dir), NodeId(1));
         let add_guard = || {
             store.with(|state| state.host.guards.push("10.1.0.0/24".parse().unwrap()));
-            store.flush().unwrap();
+            store.write().unwrap();
         };
         add_guard();
         fs::create_dir(&copy).unwrap();
@@ -357,7 +362,7 @@ mod tests {
         fs::create_dir(&draft).unwrap();
         store.with(|state| state.node.drained = true);
         store.save();
-        std::thread::spawn(|| store.keep_saving());
+        std::thread::spawn(|| store.keep_saving(|_, _| {}));
         store.wait_until_idle(Duration::from_secs(20));
         assert!(!opened(dir.path(), 1).node.drained);
         fs::remove_dir(&draft).unwrap();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::{Ipv6Addr, SocketAddr, SocketAddrV6, UdpSocket};
+use std::net::{SocketAddr, SocketAddrV6, UdpSocket};
 use std::time::Duration;
 
 use neap_node::{Joining, Visits};
@@ -15,6 +15,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub struct VisitSocket {
     socket: UdpSocket,
+    has_ipv6: bool,
     /// The addresses that have been warned of.
     unreachable: BTreeSet<SocketAddrV6>,
 }
@@ -22,14 +23,19 @@ pub struct VisitSocket {
 impl VisitSocket {
     /// With the port 0, the kernel chooses one.
     pub fn bind(port: u16) -> io::Result<Self> {
-        let socket = Socket::new(Domain::IPV6, Type::DGRAM, None)?;
-        socket.set_only_v6(false)?;
+        let (socket, address) = neap_sys::udp::open_for_any_address(port, |address| {
+            let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+            if address.is_ipv6() {
+                socket.set_only_v6(false)?;
+            }
+            Ok(socket)
+        })?;
         // Like a tunnel's datagrams, these must pass the guards that the last run has left, as on an exit's client. A user who
         // may not set a mark can still join on a host that has no guards.
         let _ = socket.set_mark(neap_sys::udp::MARK);
         socket.set_read_timeout(Some(LOOK_EVERY))?;
-        socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)).into())?;
-        Ok(Self { socket: socket.into(), unreachable: BTreeSet::new() })
+        socket.bind(&address.into())?;
+        Ok(Self { socket: socket.into(), has_ipv6: address.is_ipv6(), unreachable: BTreeSet::new() })
     }
 
     /// Takes a server a step further on its way to a seat.
@@ -43,7 +49,8 @@ impl VisitSocket {
     /// Sends what the visits have to send, and waits a moment for a message.
     pub fn exchange(&mut self, visits: &mut Visits, guard: &HandshakeGuard) -> Option<VisitMessage> {
         for (message, path) in visits.take_outbox() {
-            if let Err(error) = self.socket.send_to(&message, SocketAddr::from(path.remote))
+            let to = if self.has_ipv6 { SocketAddr::from(path.remote) } else { unmapped(path.remote) };
+            if let Err(error) = self.socket.send_to(&message, to)
                 && self.unreachable.insert(path.remote)
             {
                 tracing::warn!("cannot call {}, and will go on trying: {error}", unmapped(path.remote));

@@ -90,6 +90,8 @@ pub struct Outputs {
     queue: VecDeque<Output>,
     /// A save has been asked for, and has not been reported as tried.
     pub is_saving: bool,
+    /// The number of the last one.
+    pub last_save: u64,
 }
 
 impl Outputs {
@@ -122,7 +124,7 @@ impl Outputs {
     }
 
     pub fn save(&mut self) {
-        self.is_saving = true;
-        self.push(Output::Save);
+        (self.is_saving, self.last_save) = (true, self.last_save + 1);
+        self.push(Output::Save(self.last_save));
     }
 }

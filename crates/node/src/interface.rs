@@ -70,8 +70,11 @@ pub enum Input<'a> {
     Host(Box<Host>),
     /// What else the host has reported since the last time. This needs no turn, and its `host` is ignored.
     Facts(Box<Facts>),
-    /// Every [`Output::Save`] so far has been tried.
-    Saved,
+    /// The [`Output::Save`] of this number has been tried, and so have all before it. Without `is_written`, a next run may lack it.
+    Saved {
+        number: u64,
+        is_written: bool,
+    },
     /// The result of an [`Output::QueryHistory`] that another node asked for.
     HistoryAnswer(ErrandId, Answer),
     /// The history had no room for this [`Output::History`]. This needs no turn.
@@ -93,8 +96,8 @@ pub enum Output {
     Answer(ClientId, Answer),
     /// A change to what the next run is to start from. It need not be written before the next [`Self::Save`].
     Update(Update),
-    /// Write the state, without holding the node up.
-    Save,
+    /// Write the state, without holding the node up. The saves are numbered from 1.
+    Save(u64),
     /// Packets now wait for the exit, so start no write that may take long.
     AvoidSlowWrites,
     /// A line for the change log, with its time.

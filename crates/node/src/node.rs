@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use neap_api::control::errand::{Carried, Errand};
-use neap_api::control::pools::Leaving;
 use neap_api::control::{Answer, PeerState, Reloaded, Request};
 use neap_config::Config;
 use neap_core::wire::Pause;
@@ -234,7 +233,10 @@ impl Node {
             }
             Input::UnreadSince(since) => self.cx.router.set_unread_since(since),
             Input::StandIn(late) => self.cx.router.hear_stand_in(now, late),
-            Input::Saved => self.cx.out.is_saving = false,
+            Input::Saved { number, is_written } => {
+                self.cx.out.is_saving = number < self.cx.out.last_save;
+                self.pools.saved(number, is_written);
+            }
             Input::HistoryAnswer(id, answer) => tell(&mut self.cx, now, Asker::Node(id), answer),
             Input::HistoryRefused(batch) => self.records.history_refused(batch),
             Input::PolicyChecked(outcome) => self.policies.checked(&mut self.cx, now, &self.peers, outcome),
@@ -254,7 +256,8 @@ impl Node {
         }
         self.policies.advance(&mut self.cx, now, &mut self.peers);
         self.pools.advance(&mut self.cx, now, &mut self.peers, &mut self.policies.visits);
-        if self.pools.must_stop(&mut self.cx, now, |cx| self.sla.fleet.hand_over(cx, now)) {
+        let fleet = &mut self.sla.fleet;
+        if self.pools.must_stop(&mut self.cx, now, |cx| fleet.hand_over(cx, now).then(|| fleet.unkept())) {
             self.stop(now);
         }
         self.follow_members(now);
@@ -356,7 +359,7 @@ impl Node {
         changed.iter().for_each(|&node| self.prefixes.record_changed(&mut self.cx, now, node));
         changed.iter().filter(|&&it| self.cx.is_vacant(it)).for_each(|&node| self.records.forget(node));
         self.sealing.follow_members(&self.cx, now, &changed);
-        if self.pools.concern_own(&self.cx, &changed) && !self.shutdown.has_begun() {
+        if self.pools.has_other_guests(&self.cx) && !self.shutdown.has_begun() {
             self.follow_peers(now);
             self.note_peers(now);
         }
@@ -401,7 +404,7 @@ impl Node {
         self.policies.enforce_tenants(&self.cx, &config);
         self.cx.plane.traffic.classes.configure(&config.classes);
         self.cx.config = config;
-        self.pools.follow_config(&mut self.cx, now);
+        self.pools.follow_config(&mut self.cx);
         self.sealing.reconfigure(&self.cx, now);
         self.follow_config(now);
         self.note_peers(now);
@@ -702,10 +705,10 @@ impl Node {
                 self.drain(now, peer.as_deref(), wish)
             }
             Request::Forget { node } => self.forget(now, node.trim()).unwrap_or_else(Answer::refused),
-            Request::Leave => self.pools.leave(&mut self.cx, now).map_or_else(Answer::refused, |()| {
-                self.announce_roles(now);
-                Answer::Leaving(Leaving { is_heard: !self.cx.routed.is_empty() })
-            }),
+            Request::Leave => match self.pools.leave(&mut self.cx, now, client) {
+                Ok(()) => return self.announce_roles(now),
+                Err(why) => Answer::refused(why),
+            },
             Request::Reload => {
                 self.prefixes.hurry();
                 self.publish(now);
@@ -804,7 +807,10 @@ impl Node {
                     .node()
                     .and_then(|far| self.finding.meet(&mut self.cx, now, &self.peers, far, (address, time))),
             ),
-            Errand::Roll { pool, from } => Answer::Roll(Pools::page(&self.cx, &pool, from)),
+            Errand::Roll { pool, from, since } => Answer::Roll(self.pools.page(&self.cx, &pool, from, since)),
+            Errand::Seats { ids } => {
+                Answer::Seats(self.cx.roll.iter().flat_map(|it| it.seats_of(&ids)).collect())
+            }
             Errand::Known => Answer::Known(self.view().known_ids()),
             Errand::Suspects => Answer::Suspects(self.view().suspects()),
             Errand::Turn { drain, seconds } => {

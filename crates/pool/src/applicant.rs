@@ -1,7 +1,7 @@
 //! A server's side, until a gateway has given it a seat or confirmed the one that it has.
 //!
 //! It goes in rounds. It first shows what it has to all gateways. If they know no seat for it, it asks just one for a new one,
-//! so that it does not get two. All servers ask the same gateway where they can, which keeps the pool's size and names exact.
+//! so that it does not get two. All servers ask the same gateway where they can, so the gateways seldom wait for each other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,6 +37,8 @@ pub struct Applicant {
     pass: Pass,
     seat: Option<Arc<Seat>>,
     is_lost: bool,
+    /// It only wants to be rid of any seat that it has.
+    is_giving_up: bool,
     round: Round,
     next_request: Time,
     outcome: Option<Outcome>,
@@ -49,6 +51,7 @@ impl Applicant {
             pass,
             seat: None,
             is_lost: true,
+            is_giving_up: false,
             round: Round::default(),
             next_request: Time(0),
             outcome: None,
@@ -57,6 +60,26 @@ impl Applicant {
 
     pub fn with_seat(seat: Arc<Seat>, is_lost: bool) -> Self {
         Self { seat: Some(seat.clone()), is_lost, ..Self::new(seat.pass.clone()) }
+    }
+
+    /// For a key that is about to be thrown away. An earlier try may have been given a seat without hearing of it.
+    pub fn giving_up(pass: Pass) -> Self {
+        Self { is_giving_up: true, ..Self::new(pass) }
+    }
+
+    /// Whether an applicant that is [giving up](Self::giving_up) has no seat left, as far as any gateway that answers knows.
+    pub fn has_given_up(&self, now: Time, gateways: &[PublicKey]) -> bool {
+        let Round { since, replies, asked, .. } = &self.round;
+        let is_overdue = since.is_some_and(|it| now - it >= PATIENCE * 3);
+        asked.is_none() && (is_overdue || gateways.iter().all(|it| replies.contains_key(it)))
+    }
+
+    /// The request that shows what the server has, and asks for nothing new.
+    pub fn showing(&self) -> Request {
+        match self.seat.clone() {
+            Some(seat) if !self.is_lost => Request::Keep(seat),
+            lost => Request::Seek { pass: self.pass.clone().into(), lost, wants_one: false },
+        }
     }
 
     pub fn pass(&self) -> &Pass {
@@ -71,6 +94,11 @@ impl Applicant {
             {
                 return;
             }
+            Reply::Seated(seat) if self.is_giving_up => {
+                (self.seat, self.next_request) = (Some(seat.clone()), now);
+                return self.round = Round { asked: Some(gateway), ..Round::default() };
+            }
+            _ if self.is_giving_up => _ = self.round.asked.take_if(|it| *it == gateway),
             Reply::Seated(seat) if self.round.asked.is_none_or(|it| it == gateway) => {
                 (self.seat, self.is_lost) = (Some(seat.clone()), false);
                 return self.end_round(now, Ok(seat.clone()));
@@ -96,48 +124,54 @@ impl Applicant {
 
     /// The requests to send now. The `gateways` must have the same order on all servers.
     pub fn poll(&mut self, now: Time, gateways: &[PublicKey]) -> Vec<(PublicKey, Request)> {
-        let patience = if self.round.asked.is_some() { PATIENCE * 2 } else { PATIENCE };
-        let is_overdue = self.round.since.is_some_and(|it| now - it >= patience);
-        let Round { replies, asked, since, .. } = &mut self.round;
-        if let Some(silent) = asked.take_if(|_| is_overdue) {
-            replies.remove(&silent);
-        }
-        if asked.is_none() && since.is_some() {
-            let is_silent = |gateway: &PublicKey| !is_overdue && !replies.contains_key(gateway);
-            let offer =
-                gateways.iter().enumerate().find_map(|(place, gateway)| match replies.get(gateway)? {
-                    Reply::NoSeat { is_first } => {
-                        Some((*gateway, *is_first || !gateways[..place].iter().any(is_silent)))
-                    }
-                    _ => None,
-                });
-            let refusals = replies
-                .values()
-                .filter_map(|it| if let Reply::Refused(why) = it { Some(*why) } else { None });
-            match (offer, refusals.max()) {
-                (Some((gateway, true)), _) => {
-                    (*asked, *since, self.next_request) = (Some(gateway), Some(now), now)
-                }
-                (None, Some(why)) if why.is_passing() || !gateways.iter().any(is_silent) => {
-                    self.end_round(now, Err(why))
-                }
-                (None, None) => self.round = Round::default(),
-                _ => {}
-            }
+        if !self.is_giving_up {
+            self.choose(now, gateways);
         }
         if now < self.next_request {
             return Vec::new();
         }
         self.next_request = now + REPEAT_AFTER + Span(REPEAT_AFTER.0 * u64::from(self.pass.key.0[2]) / 256);
         self.round.is_resting = false;
-        let Round { replies, asked, .. } = &self.round;
-        let request = match self.seat.clone() {
-            Some(seat) if !self.is_lost => Request::Keep(seat),
-            lost => Request::Seek { pass: self.pass.clone().into(), lost, wants_one: asked.is_some() },
-        };
+        let (Round { replies, asked, .. }, mut request) = (&self.round, self.showing());
+        if let Request::Seek { wants_one, .. } = &mut request {
+            *wants_one = asked.is_some() && !self.is_giving_up;
+        }
         let is_due =
             |gateway: &&PublicKey| asked.map_or(!replies.contains_key(gateway), |it| it == **gateway);
         gateways.iter().filter(is_due).map(|&it| (it, request.clone())).collect()
+    }
+
+    /// Chooses the gateway to ask for a seat, or ends the round if all have refused.
+    fn choose(&mut self, now: Time, gateways: &[PublicKey]) {
+        let patience = if self.round.asked.is_some() { PATIENCE * 2 } else { PATIENCE };
+        let is_overdue = self.round.since.is_some_and(|it| now - it >= patience);
+        let Round { replies, asked, since, .. } = &mut self.round;
+        if let Some(silent) = asked.take_if(|_| is_overdue) {
+            replies.remove(&silent);
+        }
+        if asked.is_some() || since.is_none() {
+            return;
+        }
+        let is_silent = |gateway: &PublicKey| !is_overdue && !replies.contains_key(gateway);
+        let offers =
+            gateways.iter().enumerate().filter_map(|(place, gateway)| match replies.get(gateway)? {
+                Reply::NoSeat { is_first } => Some((!is_first, place)),
+                _ => None,
+            });
+        // Any gateway may be the one that can give a lost id back. Otherwise only those before this one can be the first.
+        let may_be_first = |place| if self.seat.is_some() { gateways } else { &gateways[..place] };
+        let refusals =
+            replies.values().filter_map(|it| if let Reply::Refused(why) = it { Some(*why) } else { None });
+        match (offers.min(), refusals.max()) {
+            (Some((is_later, place)), _) if !is_later || !may_be_first(place).iter().any(is_silent) => {
+                (*asked, *since, self.next_request) = (Some(gateways[place]), Some(now), now)
+            }
+            (None, Some(why)) if why.is_passing() || !gateways.iter().any(is_silent) => {
+                self.end_round(now, Err(why))
+            }
+            (None, None) => self.round = Round::default(),
+            _ => {}
+        }
     }
 
     /// How the last round has ended, if that is news.

@@ -25,7 +25,7 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
     Seated(Arc<Seat>),
-    /// The server has none. The gateway is the first if it reaches none of the pool's that have lower ids.
+    /// The server has none. It is to ask the gateway that says that it is the first.
     NoSeat {
         is_first: bool,
     },
@@ -55,6 +55,8 @@ pub enum Refusal {
     CatchingUp,
     #[error("the pool's gateways that answer have no free id left; bring the others back, or raise `size`")]
     NoId,
+    #[error("the gateway cannot write its state; see its log")]
+    Unsaved,
     #[error(
         "the pool is full; run `neap leave` on a member, wait out a dead one's `gone_after`, or raise `size`"
     )]
@@ -71,7 +73,7 @@ pub enum Refusal {
 
 impl Refusal {
     /// Each one's place is its number on the wire.
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 13] = [
         Self::NoPolicy,
         Self::NoGateway,
         Self::NoPool,
@@ -84,16 +86,17 @@ impl Refusal {
         Self::Expired,
         Self::KeyRevoked,
         Self::TokenRevoked,
+        Self::Unsaved,
     ];
 
     /// Whether it may well end within seconds, with nobody doing anything.
     pub fn is_passing(self) -> bool {
-        matches!(self, Self::NoPolicy | Self::CatchingUp | Self::NoId)
+        matches!(self, Self::NoPolicy | Self::CatchingUp | Self::NoId | Self::Unsaved)
     }
 }
 
 impl Request {
-    pub(crate) fn seat(&self) -> Option<&Seat> {
+    pub fn seat(&self) -> Option<&Seat> {
         match self {
             Self::Keep(seat) => Some(seat),
             Self::Seek { lost, .. } => lost.as_deref(),
@@ -140,7 +143,9 @@ impl Reply {
         match self {
             Self::Seated(seat) => [&[REPLY, 0], seat.bytes()].concat(),
             Self::NoSeat { is_first } => vec![REPLY, 1, u8::from(*is_first)],
-            Self::Refused(why) => vec![REPLY, 2, *why as u8],
+            Self::Refused(why) => {
+                vec![REPLY, 2, Refusal::ALL.iter().take_while(|it| *it != why).count() as u8]
+            }
         }
     }
 

@@ -1,9 +1,11 @@
-//! A gateway's answer to a server. Any gateway takes a seat that it is shown, but each gives out only the ids of its own blocks.
+//! What a gateway's roll says to a server's request. Any gateway takes a seat that it is shown, but each gives out only the ids
+//! of its own blocks. The [`Desk`](crate::Desk) sees to it that the roll is fresh enough for each verdict.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use jiff::Timestamp;
-use neap_config::keys::{PrivateKey, PublicKey};
+use neap_config::keys::PrivateKey;
 use neap_config::policy::Pool;
 use neap_core::NodeId;
 
@@ -13,100 +15,125 @@ use crate::seat::{Pass, Seat};
 
 /// What a gateway knows at the moment, besides its roll.
 pub struct Gate<'a> {
-    pub me: NodeId,
     pub key: &'a PrivateKey,
     pub wall: Timestamp,
-    /// See [`Inquiry::has_caught_up`](crate::Inquiry::has_caught_up).
-    pub has_caught_up: &'a dyn Fn(&Pool) -> bool,
-    pub is_routed: &'a dyn Fn(NodeId) -> bool,
+    /// The other nodes that it reaches.
+    pub routed: &'a BTreeSet<NodeId>,
+    pub is_neighbour: &'a dyn Fn(NodeId) -> bool,
+}
+
+pub(crate) enum Verdict {
+    /// It holds whatever other nodes know.
+    Certain(Reply),
+    /// It holds unless other nodes know better.
+    Likely(Reply),
+    /// The server may become a member.
+    Admit,
 }
 
 impl Gate<'_> {
-    /// The `caller` has proved that it has that key.
-    pub fn answer(&self, roll: &mut Roll, caller: PublicKey, request: &Request) -> Reply {
-        self.decide(roll, caller, request).unwrap_or_else(Reply::Refused)
-    }
-
-    fn decide(&self, roll: &mut Roll, caller: PublicKey, request: &Request) -> Result<Reply, Refusal> {
+    /// The request must be authentic, and this node a gateway of its pool.
+    pub(crate) fn judge(&self, roll: &mut Roll, pool: &Pool, request: &Request) -> Verdict {
         let (policy, pass) = (roll.policy.clone(), request.pass());
-        let pool = pass.pool(&policy)?;
-        if pass.key != caller || !request.seat().map_or_else(|| pass.is_authentic(), Seat::is_authentic) {
-            return Err(Refusal::Altered);
-        }
-        if !pool.gateways.contains(&self.me) {
-            return Err(Refusal::NoGateway);
-        }
-        match request {
-            Request::Keep(seat) if seat.pool(&policy).is_some() && !roll.has_ended(seat) => {
-                return self.take(roll, pool, seat.clone());
-            }
-            Request::Seek { lost: Some(seat), .. } if roll.seat(seat.id) == Some(seat) => {
-                roll.hear_goodbye(seat.id)
-            }
-            _ => {}
+        let refuse = |why| Verdict::Likely(Reply::Refused(why));
+        // Blocks and their keys are only ever added, so such a seat was given under a later policy.
+        if request.seat().is_some_and(|it| it.given_in(&policy).is_none()) {
+            return Verdict::Certain(Reply::Refused(Refusal::CatchingUp));
         }
         // A server asks again if an answer was lost, or if it has started from an old disk.
-        let own = roll.members().find(|it| it.pass == *pass && it.is_authentic()).cloned();
-        match (own, request) {
-            (Some(seat), _) => self.take(roll, pool, seat),
-            (None, Request::Seek { lost, wants_one: true, .. }) => {
-                let was_member =
-                    lost.as_ref().is_some_and(|it| it.pool(&policy).is_some()) || roll.remembers(pass);
-                let invitation = &pass.invitation;
-                if !was_member && (self.wall >= invitation.expires || invitation.signer != policy.signer()) {
-                    return Err(Refusal::Expired);
+        let own = roll.members().filter(|it| it.pass == *pass && it.is_authentic());
+        let stands = |it: &Seat| it.pool(&policy).is_some() && !roll.has_ended(it);
+        let shown =
+            if let Request::Keep(seat) = request { stands(seat).then_some(seat.generation) } else { None };
+        let own = own.max_by_key(|it| it.generation).filter(|it| Some(it.generation) > shown).cloned();
+        match (request, own) {
+            (Request::Keep(seat), _) if shown.is_some() && roll.holds(seat) => {
+                if roll.is_name_taken(pass, Some(seat)) {
+                    return Verdict::Certain(Reply::Refused(Refusal::Name));
                 }
-                check_room(roll, pool, pass, None)?;
-                let seat = self.give(roll, pool, pass)?;
-                self.take(roll, pool, seat.into())
+                roll.hear(seat);
+                // Only the server knows which of two seats it has taken.
+                let others = roll.members().filter(|it| it.pass.key == pass.key && it.id != seat.id);
+                Vec::from_iter(others.map(|it| it.id)).into_iter().for_each(|id| roll.hear_goodbye(id));
+                Verdict::Certain(Reply::Seated(seat.clone()))
             }
-            _ => {
-                let is_first = pool.gateways.iter().all(|&it| it >= self.me || !(self.is_routed)(it));
-                Ok(Reply::NoSeat { is_first })
+            (_, Some(own)) => Verdict::Likely(Reply::Seated(own)),
+            (Request::Keep(seat), None) if shown.is_none() => {
+                Verdict::Likely(Reply::NoSeat { is_first: self.is_first(roll, pool, Some(seat)) })
+            }
+            (Request::Keep(_), None) => check_room(roll, pool, pass).map_or_else(refuse, |()| Verdict::Admit),
+            (Request::Seek { lost, wants_one: false, .. }, None) => {
+                Verdict::Certain(Reply::NoSeat { is_first: self.is_first(roll, pool, lost.as_deref()) })
+            }
+            (Request::Seek { lost, .. }, None) => {
+                let was_member = lost.as_ref().is_some_and(|it| !policy.revoked_keys.contains(&it.issuer));
+                let invitation = &pass.invitation;
+                let has_expired = self.wall >= invitation.expires || invitation.signer != policy.signer();
+                if has_expired && !was_member && !roll.remembers(pass) {
+                    return refuse(Refusal::Expired);
+                }
+                let id = check_room(roll, pool, pass).and_then(|()| self.choose_id(roll, pool, request));
+                id.map_or_else(refuse, |_| Verdict::Admit)
             }
         }
     }
 
-    /// Makes the seat its server's only one.
-    fn take(&self, roll: &mut Roll, pool: &Pool, seat: Arc<Seat>) -> Result<Reply, Refusal> {
-        check_room(roll, pool, &seat.pass, Some(&seat))?;
-        if !roll.hear(&seat) {
+    /// Carries out [`Verdict::Admit`].
+    pub(crate) fn admit(
+        &self,
+        roll: &mut Roll,
+        pool: &Pool,
+        request: &Request,
+    ) -> Result<Arc<Seat>, Refusal> {
+        let seat = match request {
+            Request::Keep(seat) => seat.clone(),
+            Request::Seek { pass, .. } => {
+                let (id, highest) = self.choose_id(roll, pool, request)?;
+                let clock = self.wall.as_millisecond().try_into().unwrap_or(0);
+                // A gateway that has forgotten a seat, and whose clock is behind, must not repeat its generation.
+                let next = highest.saturating_add(1 + u64::from(pass.key.0[3]));
+                Seat::sign(pass, id, next.max(clock), self.key).into()
+            }
+        };
+        if !roll.enter(&seat) {
             return Err(Refusal::NoId);
         }
-        let others = roll.members().filter(|it| it.pass.key == seat.pass.key && it.id != seat.id);
-        Vec::from_iter(others.map(|it| it.id)).into_iter().for_each(|id| roll.hear_goodbye(id));
-        Ok(Reply::Seated(seat))
+        roll.end_rivals_of(&seat);
+        Ok(seat)
     }
 
-    /// Takes the id that has been unused for longest, as its address may live on in DNS and in other hosts' connections.
-    fn give(&self, roll: &Roll, pool: &Pool, pass: &Pass) -> Result<Seat, Refusal> {
-        if !(self.has_caught_up)(pool) {
-            return Err(Refusal::CatchingUp);
-        }
+    /// Whether the server is to ask this gateway for a seat. That is the one which can give it the id that it has `lost`, or else
+    /// the one with the lowest id.
+    fn is_first(&self, roll: &Roll, pool: &Pool, lost: Option<&Seat>) -> bool {
+        let is_there =
+            |it: &NodeId| pool.gateways.contains(it) && (*it == roll.me || self.routed.contains(it));
+        let block = lost.filter(|it| !roll.is_present(it.id)).and_then(|it| pool.block_of(it.id));
+        block.iter().map(|it| &it.gateway).chain(&pool.gateways).find(|it| is_there(it)) == Some(&roll.me)
+    }
+
+    /// Gives an id and its highest generation so far. That is the one which the server has lost, if it is free. Otherwise it is
+    /// the one that has been unused for longest, as an address may live on in DNS and in other hosts' connections.
+    fn choose_id(&self, roll: &Roll, pool: &Pool, request: &Request) -> Result<(NodeId, u64), Refusal> {
         let blocks =
-            pool.blocks.iter().filter(|it| it.gateway == self.me && it.keys.contains(&self.key.public));
-        let ids = blocks.flat_map(|it| it.numbers()).map(NodeId).filter(|&id| !(self.is_routed)(id));
+            pool.blocks.iter().filter(|it| it.gateway == roll.me && it.keys.contains(&self.key.public));
+        let ids = blocks.flat_map(|it| it.numbers()).map(NodeId);
+        let ids = ids.filter(|&id| !self.routed.contains(&id) && roll.policy.claim_on(id).is_none());
         // The key decides among those that were never used. So a gateway that has forgotten all seldom repeats its last choice.
-        let lot = u16::from_be_bytes([pass.key.0[0], pass.key.0[1]]) | 1;
+        let (key, lost) = (request.pass().key.0, request.seat());
+        let lot = u16::from_be_bytes([key[0], key[1]]) | 1;
         let vacant = ids.filter_map(|id| Some((roll.vacancy(id)?, id)));
-        let ((_, last), id) =
-            vacant.max_by_key(|&((unused, _), id)| (unused, id.0.wrapping_mul(lot))).ok_or(Refusal::NoId)?;
-        let clock = self.wall.as_millisecond().try_into().unwrap_or(0);
-        Ok(Seat::sign(pass, id, last.saturating_add(1).max(clock), self.key))
+        let lost_with = |id| lost.filter(|it| it.id == id).map(|it| it.generation);
+        let best = vacant.max_by_key(|&((unused, _), id)| (lost_with(id), unused, id.0.wrapping_mul(lot)));
+        let ((_, highest), id) = best.ok_or(Refusal::NoId)?;
+        Ok((id, highest.max(lost_with(id).unwrap_or(0))))
     }
 }
 
-/// Fails if the server's name is another's, or if it would be one too many. It may have a `seat` already.
-fn check_room(roll: &Roll, pool: &Pool, pass: &Pass, seat: Option<&Seat>) -> Result<(), Refusal> {
-    let (name, is_counted) = (pass.name.to_lowercase(), seat.is_some_and(|it| roll.is_present(it.id)));
-    let is_senior = |rival: &Seat| is_counted && seat.is_some_and(|it| it.generation < rival.generation);
-    let mut rivals =
-        roll.members().filter(|it| it.pass.key != pass.key && it.pass.name.to_lowercase() == name);
-    if roll.policy.nodes.values().any(|it| it.name.to_lowercase() == name)
-        || rivals.any(|it| it.is_authentic() && !is_senior(it))
-    {
+/// Fails if the server's name is another's, or if it would be one too many.
+fn check_room(roll: &Roll, pool: &Pool, pass: &Pass) -> Result<(), Refusal> {
+    if roll.is_name_taken(pass, None) {
         return Err(Refusal::Name);
     }
     let own = roll.members().filter(|it| it.pass.key == pass.key && pool.block_of(it.id).is_some()).count();
-    if !is_counted && roll.count(pool) - own >= pool.size.into() { Err(Refusal::Full) } else { Ok(()) }
+    if roll.count(pool) - own >= pool.size.into() { Err(Refusal::Full) } else { Ok(()) }
 }

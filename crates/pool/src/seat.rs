@@ -15,7 +15,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use jiff::Timestamp;
 use neap_config::keys::{PrivateKey, PublicKey};
 use neap_config::node_name;
-use neap_config::policy::{Policy, Pool, Signer, SigningKey};
+use neap_config::policy::{Policy, Pool, Signer, SigningKey, digest};
 use neap_core::NodeId;
 
 use crate::frame::Refusal;
@@ -79,12 +79,23 @@ impl Invitation {
     }
 }
 
+/// The digest of a name in lower case. Two names with the same count as one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Name(pub u64);
+
+impl Name {
+    pub fn of(name: &str) -> Self {
+        Self(digest(name.to_lowercase().as_bytes()))
+    }
+}
+
 /// A token's word for one server's name and key. It is no secret, as it is of no use without the server's private key.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Pass {
     pub invitation: Invitation,
     pub key: PublicKey,
     pub name: String,
+    pub(crate) name_digest: Name,
     bytes: Vec<u8>,
 }
 
@@ -103,7 +114,8 @@ impl Pass {
         let all = *rest;
         let (invitation, key, name) = (Invitation::read(rest)?, PublicKey(take(rest)?), take_name(rest)?);
         take::<SIGNATURE>(rest)?;
-        Some(Self { invitation, key, name, bytes: all[..all.len() - rest.len()].into() })
+        let bytes = all[..all.len() - rest.len()].into();
+        Some(Self { invitation, key, name_digest: Name::of(&name), name, bytes })
     }
 
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
@@ -120,8 +132,8 @@ impl Pass {
             && is_signed(PASS, &self.bytes, |body, it| Signer(token.0).has_signed_bytes(body, it))
     }
 
-    /// The pool that the policy lets it into, if it is [authentic](Self::is_authentic).
-    pub(crate) fn pool<'a>(&self, policy: &'a Policy) -> Result<&'a Pool, Refusal> {
+    /// The pool that the policy lets it into, if it is authentic.
+    pub fn pool<'a>(&self, policy: &'a Policy) -> Result<&'a Pool, Refusal> {
         let Invitation { signer, token, pool, .. } = &self.invitation;
         if !policy.signers.contains(signer) {
             Err(Refusal::Foreign)
@@ -141,7 +153,7 @@ pub struct Seat {
     pub id: NodeId,
     /// It rises with each holder of the id. It is the gateway's clock in milliseconds, unless that is behind.
     pub generation: u64,
-    issuer: PublicKey,
+    pub(crate) issuer: PublicKey,
     bytes: Vec<u8>,
     /// The signatures take 0.15 ms, and a node never seals to most of a large fleet's members. So they wait until they matter.
     is_authentic: OnceLock<bool>,
@@ -202,10 +214,11 @@ impl Seat {
 
     /// The pool in which the policy honours it, if it is [authentic](Self::is_authentic).
     pub fn pool<'a>(&self, policy: &'a Policy) -> Option<&'a Pool> {
-        self.given_in(policy).filter(|_| !policy.revoked_keys.contains(&self.issuer))
+        let is_a_nodes = policy.claim_on(self.id).is_some_and(|it| it.prefix_len() == it.max_prefix_len());
+        self.given_in(policy).filter(|_| !policy.revoked_keys.contains(&self.issuer) && !is_a_nodes)
     }
 
-    /// The same, even if the gateway that gave it has since been revoked.
+    /// The same, even if the gateway that gave it has since been revoked, or a node has been given its address.
     pub(crate) fn given_in<'a>(&self, policy: &'a Policy) -> Option<&'a Pool> {
         let pool = self.pass.pool(policy).ok()?;
         pool.block_of(self.id)?.keys.contains(&self.issuer).then_some(pool)

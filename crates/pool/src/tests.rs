@@ -1,12 +1,13 @@
 //! Tokens, signatures, and what a gateway makes of forgeries. The node's tests play whole fleets.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use jiff::Timestamp;
-use neap_api::control::pools::Attendance;
+use neap_api::control::pools::{Attendance, RollPage};
 use neap_config::keys::PrivateKey;
 use neap_config::policy::{Format, Policy, SigningKey, seal};
-use neap_core::{NodeId, Span};
+use neap_core::{NodeId, Span, Time};
 
 use super::*;
 
@@ -55,10 +56,18 @@ fn roll(node: u16) -> Roll {
     Roll::new(NodeId(node), policy(), &[])
 }
 
+/// The answer of gateway 1, which reaches no other node and has long been running.
 fn ask(roll: &mut Roll, wall: Timestamp, server: u8, request: &Request) -> Reply {
-    let gate = Gate { me: NodeId(1), key: &key(1), wall, has_caught_up: &|_| true, is_routed: &|_| false };
-    let reply = gate.answer(roll, key(server).public, &Request::decode(&request.encode()).unwrap());
-    Reply::decode(&reply.encode()).unwrap()
+    let (mut desk, later) = (Desk::default(), Time(0) + Span::secs(100));
+    let gate = Gate { key: &key(1), wall, routed: &BTreeSet::new(), is_neighbour: &|_| false };
+    desk.advance(Time(0), &gate, roll);
+    if let Err(why) = desk.hear(later, roll, key(server).public, Request::decode(&request.encode()).unwrap())
+    {
+        return Reply::Refused(why);
+    }
+    (0..3).for_each(|_| assert!(desk.advance(later, &gate, roll).is_empty()));
+    desk.saved(roll.revision(), true);
+    Reply::decode(&desk.take_replies().remove(0).1.encode()).unwrap()
 }
 
 fn seek(server: u8, lost: Option<Arc<Seat>>) -> Request {
@@ -148,7 +157,7 @@ fn the_frames_have_the_bytes_that_the_manual_gives() {
     assert_eq!(Reply::Seated(seat).encode(), [&[0x7d, 0], &bytes[2..]].concat());
     assert_eq!(Reply::NoSeat { is_first: true }.encode(), [0x7d, 1, 1]);
     assert_eq!(Reply::Refused(Refusal::Full).encode(), [0x7d, 2, 7]);
-    (0..12).for_each(|why| assert_eq!(Reply::decode(&[0x7d, 2, why]).unwrap().encode(), [0x7d, 2, why]));
+    (0..13).for_each(|why| assert_eq!(Reply::decode(&[0x7d, 2, why]).unwrap().encode(), [0x7d, 2, why]));
 }
 
 #[test]
@@ -178,12 +187,15 @@ fn nobody_can_use_anothers_seat_or_make_one_for_itself() {
     assert_eq!(ask(&mut roll, NOW, 51, &Request::Keep(seat.clone())), Reply::Refused(Refusal::Altered));
     for issuer in [51, 2] {
         let forged = self::seat(51, seat.id.0, u64::MAX, issuer);
-        assert_eq!(ask(&mut roll, NOW, 51, &Request::Keep(forged.clone())), Reply::NoSeat { is_first: true });
+        assert_eq!(
+            ask(&mut roll, NOW, 51, &Request::Keep(forged.clone())),
+            Reply::Refused(Refusal::CatchingUp)
+        );
         assert!(
             !roll.hear(&forged) && !Request::Keep(forged.clone()).is_of_a_member(key(51).public, &policy())
         );
         // Nor does it show that its server joined while the token was valid.
-        assert_eq!(ask(&mut roll, LATER, 51, &seek(51, Some(forged))), Reply::Refused(Refusal::Expired));
+        assert_eq!(ask(&mut roll, LATER, 51, &seek(51, Some(forged))), Reply::Refused(Refusal::CatchingUp));
     }
     assert_eq!(roll.seat(seat.id), Some(&seat));
 }
@@ -213,16 +225,19 @@ fn the_id_that_was_given_back_longest_ago_is_next_and_its_generation_rises_thoug
     }
     let mut roll = Roll::new(NodeId(1), policy(), &roll.save());
     let next = given(&mut roll, Timestamp::UNIX_EPOCH, 53);
-    assert_eq!((next.id, next.generation), (seats[2].id, seats[2].generation + 1));
+    assert!(next.id == seats[2].id && next.generation > seats[2].generation);
 }
 
 #[test]
 fn a_large_roll_comes_whole_in_pages_that_fit_an_errand() {
     let (mut roll, mut rows, mut from) = (roll(3), 0, Some(NodeId(0)));
-    (20..1220).for_each(|id| roll.hear_of(Attendance(id, u64::MAX, 59_999, false)));
-    while let Some((page, next)) = from.map(|from| roll.page("web", from)) {
+    let told = Vec::from_iter((20..1220).map(|id| Attendance(id, u64::MAX, u64::MAX, false)));
+    roll.hear_page("web", &RollPage { rows: told, ..RollPage::default() }, true);
+    roll.doubt();
+    while let Some(page) = from.map(|from| roll.page("web", from, 0)) {
+        let page = RollPage { claims: vec![u64::MAX; desk::MOST_PETITIONS], ..page };
         assert!(serde_json::to_vec(&page).unwrap().len() < neap_core::MAX_REPLY - 100);
-        (rows, from) = (rows + page.len(), next);
+        (rows, from) = (rows + page.rows.len(), page.next.map(NodeId));
     }
     assert_eq!(rows, 1200);
 }

@@ -10,6 +10,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::history::Entry;
+use super::pools::Bookmark;
 
 /// How long a daemon waits for another's reply. A measurement may have to wait its turn.
 pub const PATIENCE: Duration = Duration::from_secs(20);
@@ -75,7 +76,15 @@ pub enum Errand {
     /// address: this is the asker's, and the answer is the other's, or `null`.
     Meet { address: SocketAddr, time: u32 },
     /// Who holds the ids of a pool, from this one on. Answered with a [`RollPage`](super::pools::RollPage).
-    Roll { pool: String, from: u16 },
+    /// A gateway that is given an earlier page's bookmark may leave out the rows that have only aged `since`.
+    Roll {
+        pool: String,
+        from: u16,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        since: Option<Bookmark>,
+    },
+    /// Answered with the seats of these ids' last holders, in Base64, as far as the node has them.
+    Seats { ids: Vec<u16> },
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
     Turn { drain: String, seconds: u8 },
 }

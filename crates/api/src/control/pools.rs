@@ -35,10 +35,31 @@ pub struct RollPage {
     pub rows: Vec<Attendance>,
     /// The id with which the next page begins.
     pub next: Option<u16>,
+    /// The ids whose holders may have been silent for longer, as the node has been stopped or paused since.
+    #[serde(default)]
+    pub unsure: Vec<u16>,
+    /// The digests of the names of the servers that this gateway is about to admit.
+    #[serde(default)]
+    pub claims: Vec<u64>,
+    #[serde(default)]
+    pub policy_version: u64,
+    /// Only a gateway of the pool gives one.
+    pub bookmark: Option<Bookmark>,
 }
+
+/// A gateway's run, and a revision of its roll in that run.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bookmark(pub u32, pub u64);
+
+/// The most seats that one errand may ask for.
+pub const MOST_SEATS: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Leaving {
-    /// The member has a tunnel to a gateway. Otherwise its id is free only after the pool's `gone_after`.
+    /// A gateway has confirmed that the id is free. Otherwise that may take the pool's `gone_after`.
     pub is_heard: bool,
+    /// Why no gateway has stored its figures for `neap sla`, if none has.
+    pub unkept: Option<String>,
+    /// Why its next start may not know that it has left, and so join again.
+    pub unsaved: Option<String>,
 }

@@ -14,10 +14,11 @@ use serde::Serialize;
 
 use crate::check::{Check, NotSafe, Verdict, unknown_if_silent};
 use crate::io::{DISK_TIMEOUT, Query, print};
-use crate::map::questions::{census, seats};
+use crate::map::questions::census;
 use crate::policy::confirm::Confirmations;
 pub use crate::policy::confirm::{Reason, Unconfirmed};
 use crate::policy::conflicts::cut_off_by_conflict;
+use crate::policy::members::Members;
 use crate::policy::survey::Survey;
 use crate::policy::{changes, format, gateways, parting, rules, tenants, trust, underlay};
 
@@ -211,8 +212,9 @@ fn survey(daemon: &dyn Daemon, policy: &Policy, check: &mut Check) -> anyhow::Re
         .iter()
         .flat_map(|it| cut_off_by_conflict(daemon, &map, &hex(it.digest), check).conflicting)
         .collect();
-    let seats = held.as_ref().map(|held| seats(daemon, held)).transpose()?.unwrap_or_default();
-    let mut survey = Survey { status, routes, map, held, seats, conflicting, carried: BTreeSet::new() };
+    let mut members = Members::default();
+    held.iter().try_for_each(|held| members.ask(daemon, &map, held, policy))?;
+    let mut survey = Survey { status, routes, map, held, members, conflicting, carried: BTreeSet::new() };
     if survey.held.is_none() {
         survey.ask_what_is_carried(daemon, policy, check);
     }

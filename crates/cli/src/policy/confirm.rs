@@ -13,6 +13,7 @@ use neap_core::NodeId;
 use serde::Serialize;
 
 use super::conflicts::cut_off_by_conflict;
+use super::members::Members;
 use super::parting::new_tunnels;
 use super::survey::Survey;
 use crate::check::Check;
@@ -20,6 +21,8 @@ use crate::map::questions::census;
 
 /// The daemon itself takes at most one census a second.
 const PAUSE: Duration = Duration::from_millis(100);
+/// A gateway answers only so many errands, and needs some for its admissions.
+const ASK_GATEWAYS_EVERY: Duration = Duration::from_secs(1);
 /// A node that the policy gives a new tunnel is waited for until no node has confirmed for this long, as Repair promises.
 const JOINS_WITHIN: Duration = Duration::from_secs(10);
 /// How long after the end of the wait nodes are still asked for their reasons.
@@ -55,12 +58,15 @@ pub struct Confirmations<'a> {
     policy: &'a Policy,
     /// The node that was given the policy.
     entry: u16,
-    /// The nodes that should come to have it: those in the policy, and any others that are live.
+    /// The nodes that should come to have it: those in the policy, the pools' members, and any others that are live.
     names: BTreeMap<u16, String>,
     revoked: BTreeSet<u16>,
     stranded: BTreeSet<u16>,
-    /// The pools' members as the command began.
-    members: BTreeSet<u16>,
+    /// The policy that was in force before.
+    held: Option<&'a Policy>,
+    members: Members,
+    /// The ids of the members that have their places, each with its holder's generation.
+    placed: BTreeMap<u16, u64>,
     /// Those that have had a route at some time since the command began.
     seen: BTreeSet<u16>,
     confirmed: BTreeSet<u16>,
@@ -72,7 +78,7 @@ impl<'a> Confirmations<'a> {
     pub fn gather(
         daemon: &dyn Daemon,
         policy: &'a Policy,
-        before: &Survey,
+        before: &'a Survey,
         wait: Duration,
     ) -> Result<Self, Error> {
         let revoked = before.revoked(policy);
@@ -82,7 +88,9 @@ impl<'a> Confirmations<'a> {
             names: policy.nodes.iter().map(|(id, member)| (id.0, member.name.clone())).collect(),
             stranded: before.stranded(&revoked),
             revoked,
-            members: before.seats.iter().map(|it| it.id.0).collect(),
+            held: before.held.as_ref(),
+            members: before.members.clone(),
+            placed: before.members.placed(policy).into_keys().collect(),
             seen: BTreeSet::new(),
             confirmed: BTreeSet::new(),
             lacks: BTreeMap::new(),
@@ -91,10 +99,14 @@ impl<'a> Confirmations<'a> {
         let joining = BTreeSet::from_iter(
             new_tunnels(before.held.as_ref(), policy).into_iter().flat_map(<[_; 2]>::from),
         );
-        let (end, mut progressed) = (daemon.now() + wait, daemon.now());
+        let (end, mut progressed, mut asks_at) = (daemon.now() + wait, daemon.now(), daemon.now());
         loop {
             daemon.sleep(PAUSE);
             let (map, had_confirmed) = (census(daemon, false)?, this.confirmed.len());
+            if daemon.now() >= asks_at {
+                this.members.ask(daemon, &map, policy, policy)?;
+                asks_at = daemon.now() + ASK_GATEWAYS_EVERY;
+            }
             this.judge(daemon, &map, end);
             if this.confirmed.len() > had_confirmed {
                 progressed = daemon.now();
@@ -129,6 +141,25 @@ impl<'a> Confirmations<'a> {
         }
     }
 
+    /// A member is due for as long as it has its place. One that has left, or is gone, fetches the policy if it ever returns.
+    fn follow_members(&mut self, routed: &BTreeSet<u16>) {
+        let (before, placed) = (std::mem::take(&mut self.placed), self.members.placed(self.policy));
+        for ((id, generation), seat) in placed {
+            // It has only just been given its seat, so it is about to start.
+            if before.get(&id) != Some(&generation) {
+                self.confirmed.remove(&id);
+                self.seen.insert(id);
+            }
+            let name = seat.map(|it| it.pass.name.clone()).or_else(|| self.names.remove(&id));
+            self.names.insert(id, name.unwrap_or_else(|| format!("member {id}")));
+            self.placed.insert(id, generation);
+        }
+        let is_pooled =
+            |id| self.held.into_iter().chain([self.policy]).any(|it| it.pool_of(NodeId(id)).is_some());
+        self.names.retain(|id, _| !is_pooled(*id) || self.placed.contains_key(id) || routed.contains(id));
+        self.confirmed.retain(|id| self.names.contains_key(id));
+    }
+
     /// A node that has only just lost its route, as by a revocation nearby, may soon have another.
     fn is_lasting(&self, id: u16, reason: Reason) -> bool {
         match reason {
@@ -139,7 +170,10 @@ impl<'a> Confirmations<'a> {
     }
 
     fn judge(&mut self, daemon: &dyn Daemon, map: &FleetMap, end: Instant) {
+        let routed: BTreeSet<_> =
+            map.nodes.iter().filter(|it| it.state != NodeState::Unreachable).map(|it| it.id).collect();
         self.enlist(map);
+        self.follow_members(&routed);
         let wanted = Some(NodePolicy {
             version: self.policy.version,
             digest: Some(hex(self.policy.digest)),
@@ -150,14 +184,6 @@ impl<'a> Confirmations<'a> {
         self.confirmed.extend(holders.map(|it| it.id));
         // While the policy is spreading, asking thousands of nodes one by one would only hold the next census up.
         let is_spreading = self.confirmed.len() > had_confirmed && daemon.now() < end;
-        let routed: BTreeSet<_> =
-            map.nodes.iter().filter(|it| it.state != NodeState::Unreachable).map(|it| it.id).collect();
-        // A pool's member may leave at any time, and one that returns fetches the policy before it has a tunnel.
-        let is_due = |id: u16| {
-            self.policy.nodes.contains_key(&NodeId(id))
-                || !self.members.contains(&id) && self.policy.pool_of(NodeId(id)).is_none()
-        };
-        self.names.retain(|id, _| is_due(*id) || routed.contains(id) || self.confirmed.contains(id));
         let (earlier, mut asked) = (std::mem::take(&mut self.lacks), Vec::new());
         for &id in self.names.keys().filter(|id| !self.confirmed.contains(id)) {
             let lack = match earlier.get(&id) {
@@ -187,6 +213,10 @@ impl<'a> Confirmations<'a> {
                 Some(None) => _ = (self.lacks.remove(&id), self.confirmed.insert(id)),
                 None => {}
             }
+        }
+        for &id in self.members.silent_gateways.iter().filter(|id| self.confirmed.remove(id)) {
+            self.lacks
+                .insert(id, (Reason::NotAnswering, "it has not said which members its pool has".into()));
         }
         self.find_the_shielded(map);
     }

@@ -41,10 +41,14 @@ impl Survey {
                 lines.push(format!("{name} would be cut off, as every path to it crosses a revoked node"));
             }
         }
-        let unseated = self.unseated(new, &revoked);
+        let unseated = self.unseated(new);
         lines.extend((!unseated.is_empty()).then(|| {
-            format!("{} would lose their seats, as their pool, their token's signing key or the gateway that admitted them is gone", list(&unseated))
+            format!("{} would lose their seats, as their pool, their token's signing key or the gateway that admitted them is gone, or a node is given their address", list(&unseated))
         }));
+        let displaced = self.displaced(new).into_iter();
+        lines.extend(
+            displaced.map(|name| format!("the member {name} would be cut off, as a node is given its name")),
+        );
         let mut announced = self.announced(new, |id| !revoked.contains(&id) && !stranded.contains(&id));
         announced.extend(self.presumed(new, presumed));
         let kept = kept_prefixes(&announced);

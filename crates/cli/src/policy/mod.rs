@@ -6,6 +6,7 @@ pub mod conflicts;
 pub mod format;
 pub mod gateways;
 pub mod hazards;
+pub mod members;
 pub mod parting;
 pub mod rules;
 pub mod survey;

@@ -10,6 +10,8 @@ use neap_config::policy::Policy;
 use neap_core::NodeId;
 use neap_pool::Seat;
 
+use super::members::Members;
+
 /// The fleet as one daemon finds it.
 pub struct Survey {
     pub status: Status,
@@ -17,8 +19,7 @@ pub struct Survey {
     pub map: FleetMap,
     /// The policy that is in force on that daemon.
     pub held: Option<Policy>,
-    /// The seats of the pools' members.
-    pub seats: Vec<Seat>,
+    pub members: Members,
     /// The nodes that are cut off because they hold another of that version. A later one would still reach them.
     pub conflicting: BTreeSet<u16>,
     /// Nodes, each with a network that it announces only until its first policy comes.
@@ -30,13 +31,18 @@ impl Survey {
         self.map.nodes.iter().filter(|node| node.state != NodeState::Unreachable)
     }
 
+    /// The seats of the members that have their places under the policy in force, whether they are heard or not.
+    pub fn seats(&self) -> impl Iterator<Item = &Seat> {
+        self.held.iter().flat_map(|held| self.members.placed(held).into_values().flatten())
+    }
+
     /// The live nodes whose ids, keys or tokens the policy revokes.
     pub fn revoked(&self, new: &Policy) -> BTreeSet<u16> {
         let keys: Vec<_> = new.revoked_keys.iter().map(ToString::to_string).collect();
         let has_key = |node: &Node| {
             node.key_start.as_ref().is_some_and(|start| keys.iter().any(|it| it.starts_with(start)))
         };
-        let invited = self.seats.iter().filter(|it| new.revoked_keys.contains(&it.pass.invitation.token));
+        let invited = self.seats().filter(|it| new.revoked_keys.contains(&it.pass.invitation.token));
         let invited = BTreeSet::from_iter(invited.map(|it| it.id.0));
         self.live()
             .filter(|it| {
@@ -46,11 +52,25 @@ impl Survey {
             .collect()
     }
 
-    /// The names of the live members whose seats the policy would not honour, though it does not revoke them.
-    pub fn unseated(&self, new: &Policy, revoked: &BTreeSet<u16>) -> Vec<String> {
-        let live = BTreeSet::from_iter(self.live().map(|it| it.id).filter(|it| !revoked.contains(it)));
-        let unseated = self.seats.iter().filter(|it| live.contains(&it.id.0) && it.pool(new).is_none());
+    /// The names of the members whose seats the policy would not honour, though it does not revoke them.
+    pub fn unseated(&self, new: &Policy) -> Vec<String> {
+        let is_revoked = |it: &Seat| {
+            [it.pass.key, it.pass.invitation.token].iter().any(|it| new.revoked_keys.contains(it))
+        };
+        let seated = self.seats().filter(|it| self.held.iter().any(|held| it.pool(held).is_some()));
+        let unseated = seated.filter(|it| it.pool(new).is_none() && !is_revoked(it));
         unseated.map(|it| Plain(&it.pass.name).to_string()).collect()
+    }
+
+    /// The names of the members that would lose their tunnels, as the policy gives a node the same name.
+    pub fn displaced(&self, new: &Policy) -> Vec<String> {
+        let names =
+            |policy: &Policy| BTreeSet::from_iter(policy.nodes.values().map(|it| it.name.to_lowercase()));
+        let added = &names(new) - &self.held.as_ref().map(names).unwrap_or_default();
+        let displaced = self
+            .seats()
+            .filter(|it| added.contains(&it.pass.name.to_lowercase()) && it.pass.pool(new).is_ok());
+        displaced.map(|it| Plain(&it.pass.name).to_string()).collect()
     }
 
     /// The nodes that the daemon reaches only by way of these.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use neap_api::control::errand::Errand;
+use neap_api::control::pools::Leaving;
 use neap_api::control::{Answer, Drained, Forgotten, Reloaded, Request, flows, history};
 use neap_history::Archive;
 use nix::unistd::Uid;
@@ -12,6 +13,7 @@ use nix::unistd::Uid;
 use super::clients::MAX_CLIENTS;
 use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, Kernel};
+use crate::member::SeatFile;
 use crate::state::Store;
 
 /// How often a thread that waits for other nodes looks whether its client is still there.
@@ -22,10 +24,10 @@ const RELOAD_WAITS: Duration = Duration::from_secs(3);
 const MOST_AT_DISK: usize = MAX_CLIENTS * 3 / 2;
 
 fn needs_disk(request: &Request) -> bool {
-    use Request::{Apply, Drain, Forget, History, Reload, Sla, Undrain};
+    use Request::{Apply, Drain, Forget, History, Leave, Reload, Sla, Undrain};
     matches!(
         request,
-        Reload | Apply { .. } | History(_) | Sla(_) | Drain { .. } | Undrain { .. } | Forget { .. }
+        Reload | Apply { .. } | History(_) | Sla(_) | Drain { .. } | Undrain { .. } | Forget { .. } | Leave
     )
 }
 
@@ -36,6 +38,7 @@ pub struct Daemon {
     pub kernel: Arc<Kernel>,
     pub store: Arc<Store>,
     pub history: Arc<Archive>,
+    pub seat: Arc<SeatFile>,
     /// Each request that may be waiting for a disk holds a weak reference to this.
     pub at_disk: Arc<()>,
 }
@@ -129,6 +132,7 @@ impl Daemon {
                 Ok(()) => self.ask(Request::Errand { node: None, errand: Errand::Policy }),
                 Err(why) => Answer::refused(why),
             },
+            Ok(Request::Leave) => self.leave(),
             Ok(Request::History(query)) => self.recall(query),
             Ok(Request::Sla(query)) => self
                 .history
@@ -158,6 +162,19 @@ impl Daemon {
                 }
                 answer => answer,
             },
+        }
+    }
+
+    /// The disk comes first, so that no crash leaves a member that has given its id back and then starts again. One whose disk
+    /// fails leaves all the same, as it may be about to be scrapped for that.
+    fn leave(&self) -> Answer {
+        let noted = self.seat.note_left();
+        match self.ask(Request::Leave) {
+            Answer::Leaving(leaving) => {
+                let failure = noted.or_else(|_| self.seat.note_left()).err().filter(|_| self.store.is_kept);
+                Answer::Leaving(Leaving { unsaved: failure.map(|error| format!("{error:#}")), ..leaving })
+            }
+            refusal => refusal,
         }
     }
 

@@ -133,6 +133,31 @@ fn a_server_joins_leaves_and_joins_again_and_one_that_was_paused_too_long_starts
 }
 
 #[test]
+fn a_join_can_be_repeated_whatever_the_last_has_left_and_a_leave_that_is_not_stored_fails() {
+    let mut world = World::with_pool(2, "size = 1");
+    // This try is given the pool's only place, and then fails to write its file.
+    let file = world.path(4, "toml");
+    let cut_short =
+        format!("strace -f -qq -o /dev/null -P {file:?} -e trace=/^rename -e inject=/^rename:error=EIO");
+    let complaint =
+        world.attempt(4, &format!("{cut_short} {NEAP} {}", world.join_command(4, "cut"))).unwrap_err();
+    assert!(complaint.contains("cannot write"), "{complaint}");
+    assert_eq!(world.status(1).unwrap().pools[0].members, 1);
+    for kind in ["key", "joining"] {
+        fs::copy(world.path(4, kind), world.path(5, kind)).unwrap();
+    }
+    world.join(4, "first");
+    let copy = world.try_neap(5, &world.join_command(5, "first")).unwrap_err();
+    assert!(copy.contains("the name is already in use"), "{copy}");
+
+    let draft = world.path(4, "state/seat.json.new");
+    fs::create_dir(&draft).unwrap();
+    assert!(world.try_neap(4, "leave").unwrap_err().contains("its next start would join again"));
+    assert!(world.reap(4));
+    world.join(5, "second");
+}
+
+#[test]
 fn the_figures_of_a_server_count_once_and_stay_when_it_has_left() {
     let mut world = World::with_pool(1, "size = 1");
     world.join(4, "first");

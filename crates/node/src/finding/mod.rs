@@ -251,7 +251,7 @@ impl Finding {
         }
         // Any of a name's addresses may be dead, so they are called together.
         let mut named = Vec::new();
-        let first = self.resolver.poll(now, 0, |key, all| {
+        let first = self.resolver.poll(now, |key, all| {
             named.extend(all.into_iter().take(MOST_ADDRESSES).map(|to| (key, to)));
         });
         let all = BTreeSet::from_iter(first.into_iter().chain(named));

@@ -118,11 +118,7 @@ impl Policies {
             own,
             started_without: own.is_some() && cx.config.policy.is_none(),
             neighbours: BTreeMap::new(),
-            // A member has only just compared its policy with a gateway's, and all its peers are in its own site.
-            catch_up: own.map(|own| match cx.config.is_member() {
-                true => CatchUp::after_outage(BTreeSet::new()),
-                false => CatchUp::new(now, own.digest, handover),
-            }),
+            catch_up: own.map(|own| CatchUp::new(now, own.digest, handover)),
             is_apart: true,
             last_heard: now,
             rejoined: Time(0),
@@ -608,7 +604,13 @@ impl Policies {
     /// Ends the wait after a start when that is due, and hands the core the greetings that nothing holds back any more.
     fn admit(&mut self, cx: &mut Context, now: Time, peers: &Peers, own: PolicySummary) {
         if let Some(catch_up) = &self.catch_up {
-            let is_offered = self.neighbours.values().any(|it| self.awaits_policy_of(it));
+            // A peer that no longer has a tunnel for this node can still give it the policy at a visit.
+            let is_visiting =
+                self.visits.is_fetching_from_known() || matches!(self.checking, Some((None, _)));
+            if is_visiting {
+                self.next_review = self.next_review.min(now + REVIEW_EVERY);
+            }
+            let is_offered = is_visiting || self.neighbours.values().any(|it| self.awaits_policy_of(it));
             if !catch_up.is_over(now, self.silent(peers), is_offered) {
                 self.next_review = self.next_review.min(catch_up.deadline(now));
                 return;

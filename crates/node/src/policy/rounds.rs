@@ -44,7 +44,7 @@ impl Rounds {
                 self.resolver.ask(key, endpoint);
             }
         }
-        let calls = self.resolver.poll(now, self.count, |key, all| _ = self.seeds.insert(key, all));
+        let calls = self.resolver.poll(now, |key, all| _ = self.seeds.insert(key, all));
         self.seeds.retain(|key, _| config.seeds.iter().flatten().any(|it| it.key == *key));
         calls
     }
@@ -54,24 +54,30 @@ impl Rounds {
         config: &'a Config,
         routed: &BTreeSet<NodeId>,
     ) -> Vec<(PublicKey, &'a Endpoint)> {
-        // A pool's members do not count, and a member calls its gateways in any case.
+        // A pool's members do not count, not even to themselves.
         let directory = config.directory();
         let reached =
             routed.iter().filter(|id| directory.is_none_or(|it| it.places.contains_key(id))).count();
         let before = self.reached.replace(reached);
         // It takes two looks, as a neighbour's restart or this node's own lasts only a moment.
         let is_left_out = |it: &Directory| {
-            !it.places.contains_key(&config.id)
-                || before.is_some_and(|before| reached <= before && 2 * (before + 1) <= it.places.len())
+            let own = usize::from(!config.is_member());
+            own == 1 && !it.places.contains_key(&config.id)
+                || before.is_some_and(|before| reached <= before && 2 * (before + own) <= it.places.len())
         };
-        if config.is_member() || !directory.is_none_or(is_left_out) {
+        if !directory.is_none_or(is_left_out) {
             return Vec::new();
         }
         self.count += 1;
         let seeds = config.seeds.as_deref().unwrap_or_default();
         let seed = self.count.checked_rem(seeds.len()).map(|nth| (seeds[nth].key, &seeds[nth].endpoint));
         let other = directory.and_then(|Directory { places, .. }| {
-            let last = self.last_called.unwrap_or(config.id);
+            // A pool's members would otherwise all begin with the same node.
+            let lot = config.encryption.key.as_ref().filter(|_| config.is_member()).map(|it| it.public.0);
+            let lot =
+                lot.and_then(|it| usize::from(u16::from_be_bytes([it[0], it[1]])).checked_rem(places.len()));
+            let first = || lot.and_then(|nth| places.keys().nth(nth).copied());
+            let last = self.last_called.or_else(first).unwrap_or(config.id);
             let in_turn = places.range((Excluded(last), Unbounded)).chain(places.range(..=last));
             let mut apart = in_turn.filter(|(id, _)| **id != config.id && !routed.contains(id));
             let (&id, place) = apart.find(|(_, it)| it.door.endpoint.is_some())?;

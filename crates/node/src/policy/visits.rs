@@ -16,6 +16,7 @@ use neap_core::wire::{PolicyFrame, PolicySummary};
 use neap_core::{LinkId, NodeId, Span, Time};
 use neap_packet::RateLimit;
 use neap_packet::path::{LISTENING, Path};
+use neap_pool::Request;
 use neap_tunnel::{HandshakeGuard, Visit, VisitMessage};
 
 use super::fetch::{Fetch, STALLED_AFTER};
@@ -74,6 +75,8 @@ pub struct Visits {
     open: BTreeMap<u8, Open>,
     last_number: u8,
     rounds: Rounds,
+    /// What a pool's member opens the visits of its rounds with. It is in no directory, and would not be given the policy otherwise.
+    showing: Option<Request>,
     sending: Sending,
     /// These bound what others can make the node do: call them, and check what they send. Strangers' fetches are first.
     calls_back: RateLimit,
@@ -110,6 +113,7 @@ impl Default for Visits {
             open: BTreeMap::new(),
             last_number: 0,
             rounds: Rounds::default(),
+            showing: None,
             sending: Sending::default(),
             calls_back: RateLimit::new(10, Span::millis(100)),
             fetches: [const { RateLimit::new(4, ROUND) }; 2],
@@ -224,14 +228,33 @@ impl Visits {
         self.open.entry(self.last_number).and_modify(|it| it.pool = talk);
     }
 
+    /// A member makes its rounds only while it has a request to show.
+    pub fn show_in_rounds(&mut self, request: Option<Request>) {
+        self.showing = request;
+    }
+
+    /// The visit in which the server with this key was last heard, and its path.
+    pub fn last_for_pool(&self, key: PublicKey) -> Option<(u8, Path)> {
+        let own = self.open.iter().filter(|(_, it)| it.visit.key == key && it.pool.received > 0);
+        own.max_by_key(|(_, it)| it.heard).map(|(&number, it)| (number, it.visit.path))
+    }
+
     /// The visitor has a seat in a pool, and may have the policy.
     pub fn let_in(&mut self, visit: u8) {
         self.open.entry(visit).and_modify(|it| it.pool.is_let_in = true);
     }
 
-    /// Tells a gateway which policy this member holds, so that it fetches a newer one.
+    /// Tells a member, or a node that this member knows, which policy this node holds. The one that is behind then fetches it.
     pub fn compare_policies(&mut self, visit: u8, config: &Config) {
-        summary(config).into_iter().for_each(|own| self.send(visit, &PolicyFrame::Have(own).encode()));
+        let is_trusted = self.open.get(&visit).is_some_and(|it| it.is_known || it.pool.is_let_in);
+        if let Some(own) = summary(config).filter(|_| is_trusted) {
+            self.send(visit, &PolicyFrame::Have(own).encode());
+        }
+    }
+
+    /// Whether a seed or a node of the directory is sending a newer policy.
+    pub fn is_fetching_from_known(&self) -> bool {
+        self.open.values().any(|it| it.is_known && it.fetch.is_some())
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -328,9 +351,15 @@ impl Visits {
         let Some(own) = summary(config) else { return };
         self.open.retain(|_, it| now - it.heard < STALLED_AFTER);
         let mut calls = self.rounds.poll(now, config, routed);
-        calls.retain(|&(key, _)| !self.is_visiting(now, key));
-        for (key, address) in calls {
-            self.call(now, guard, config, key, Path::to(address, LISTENING));
+        // A member calls its gateways all the time, but perhaps at addresses that are wrong.
+        calls.retain(
+            |&(key, _)| if config.is_member() { self.showing.is_some() } else { !self.is_visiting(now, key) },
+        );
+        for (key, path) in calls.into_iter().map(|(key, address)| (key, Path::to(address, LISTENING))) {
+            match self.showing.as_ref().map(Request::encode) {
+                Some(frame) => self.call_for_pool(now, guard, config, key, path, &frame),
+                None => self.call(now, guard, config, key, path),
+            }
         }
         self.review_fetches(now, own);
         for open in self.open.values_mut() {

@@ -38,7 +38,6 @@ pub struct Calls {
     resolver: Resolver,
     /// The latest request for each gateway, which may have to wait for that one's address.
     requests: BTreeMap<PublicKey, Vec<u8>>,
-    count: usize,
 }
 
 impl Calls {
@@ -48,9 +47,7 @@ impl Calls {
     }
 
     pub fn send(&mut self, now: Time, guard: &HandshakeGuard, config: &Config, visits: &mut Visits) {
-        let calls = self.resolver.poll(now, self.count, |_, _| {});
-        self.count += usize::from(!calls.is_empty());
-        for (key, address) in calls {
+        for (key, address) in self.resolver.poll(now, |_, _| {}) {
             visits.call_for_pool(now, guard, config, key, Path::to(address, LISTENING), &self.requests[&key]);
         }
     }

@@ -40,10 +40,11 @@ impl Joining {
         let heard = self.visits.receive(now, &mut self.guard, config, message);
         let Some(Heard { visit, key, frame: Some(frame), .. }) = heard else { return };
         let is_door = doors(config, self.applicant.pass()).iter().any(|it| it.key == key);
-        if let Some(reply) = Reply::decode(&frame).filter(|_| is_door) {
-            if self.wants_policy {
-                self.visits.compare_policies(visit, config);
-            }
+        let Some(reply) = Reply::decode(&frame) else { return };
+        if self.wants_policy {
+            self.visits.compare_policies(visit, config);
+        }
+        if is_door {
             self.applicant.hear(now, key, reply);
         }
     }
@@ -57,6 +58,8 @@ impl Joining {
             }
         }
         let config = &self.settings.in_force;
+        // Without a policy, the seeds are all that it knows, and it calls those anyway.
+        self.visits.show_in_rounds(config.policy.is_some().then(|| self.applicant.showing()));
         self.visits.advance(now, &self.guard, config, &Default::default());
         if !self.visits.is_fetching() {
             let doors = doors(config, self.applicant.pass());
@@ -66,6 +69,12 @@ impl Joining {
         }
         self.calls.send(now, &self.guard, config, &mut self.visits);
         self.outcome = self.applicant.take_outcome().or(self.outcome.take());
+    }
+
+    /// As [`Applicant::has_given_up`].
+    pub fn has_given_up(&self, now: Time) -> bool {
+        let doors = doors(&self.settings.in_force, self.applicant.pass());
+        self.applicant.has_given_up(now, &Vec::from_iter(doors.iter().map(|it| it.key)))
     }
 
     /// The settings to start with, once there is a seat, a policy that honours it, and no newer one on its way.

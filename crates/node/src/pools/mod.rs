@@ -11,15 +11,16 @@ mod member;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use neap_api::control::pools::{MemberStatus, PoolStatus, RollPage};
+use neap_api::control::pools::{Bookmark, MemberStatus, PoolStatus, RollPage};
 use neap_config::PeerConfig;
 use neap_core::{NodeId, Record, Span, Time};
-use neap_pool::{Reply, Request, Roll, SavedRow, Seat};
+use neap_pool::{MEMBERS_CALL_WITHIN, Reply, Request, Roll, SavedRow, Seat};
 
 use self::gateway::Gateway;
 pub use self::joining::Joining;
 use self::member::Member;
 use crate::context::Context;
+use crate::interface::ClientId;
 use crate::peers::Peers;
 use crate::policy::{Heard, Visits};
 use crate::saved::Update;
@@ -33,7 +34,10 @@ pub struct Pools {
     /// The last run's rows, until there is a policy to read them by.
     saved: Vec<SavedRow>,
     counted: Time,
-    is_saved: bool,
+    /// After a pause, the routes may be those from before it until this time. They are no sign of life then, and silence is not counted.
+    wakes_at: Option<Time>,
+    /// The tunnels that were last found to be due for members, since the configuration changed.
+    guests: Option<Vec<(NodeId, PeerConfig)>>,
     /// The ids of a roll that has ended with the last pool.
     dropped: BTreeSet<NodeId>,
 }
@@ -46,14 +50,15 @@ impl Pools {
             member: seat.map(|it| Member::new(now, it)),
             saved,
             counted: now,
-            is_saved: true,
+            wakes_at: None,
+            guests: None,
             dropped: BTreeSet::new(),
         };
-        pools.follow_config(cx, now);
+        pools.follow_config(cx);
         pools
     }
 
-    pub fn follow_config(&mut self, cx: &mut Context, now: Time) {
+    pub fn follow_config(&mut self, cx: &mut Context) {
         let Some(policy) = cx.config.policy.clone() else { return };
         match &mut cx.roll {
             None if policy.pools.is_empty() => return,
@@ -61,9 +66,9 @@ impl Pools {
             Some(roll) => roll.follow(policy),
         }
         self.hear_all(cx);
-        self.gateway.follow_config(cx, now);
+        self.guests = None;
         if let Some(mut roll) = cx.roll.take_if(|it| it.is_idle()) {
-            self.dropped = roll.take_changed();
+            (self.dropped, self.gateway) = (roll.take_changed(), Gateway::default());
             cx.out.update(Update::Roll(Vec::new()));
         }
     }
@@ -73,6 +78,9 @@ impl Pools {
         let Some(roll) = &mut cx.roll else { return };
         let Some((bytes, has_left)) = cx.router.record(node).and_then(Record::seat) else { return };
         let known = roll.seat(node).filter(|it| it.bytes() == bytes).cloned();
+        if known.is_some() && self.wakes_at.is_some() && !has_left {
+            return;
+        }
         let seat = known.or_else(|| Seat::decode(bytes).map(Arc::new)).filter(|it| it.id == node);
         if seat.is_some_and(|it| roll.hear(&it)) && has_left {
             roll.hear_goodbye(node);
@@ -96,14 +104,17 @@ impl Pools {
         frame: &[u8],
     ) {
         if let Some(request) = Request::decode(frame) {
-            self.gateway.answer(cx, now, visits, heard, &request);
+            self.gateway.hear(cx, now, visits, heard, request);
         } else if let Some((member, reply)) = self.member.as_mut().zip(Reply::decode(frame)) {
             member.hear(cx, visits, heard, reply);
         }
     }
 
     pub fn deadline(&self, cx: &Context) -> Time {
-        let count = cx.roll.as_ref().map_or(Time::NEVER, |_| self.counted + COUNT_EVERY);
+        let count = cx
+            .roll
+            .as_ref()
+            .map_or(Time::NEVER, |_| self.gateway.deadline(cx).min(self.counted + COUNT_EVERY));
         count.min(self.member.as_ref().map_or(Time::NEVER, Member::deadline))
     }
 
@@ -111,22 +122,31 @@ impl Pools {
         if let Some(member) = &mut self.member {
             member.advance(cx, now, peers, visits);
         }
-        self.gateway.take_rolls(cx, now);
-        let Some(roll) = cx.roll.as_mut().filter(|_| now >= self.counted + COUNT_EVERY) else { return };
-        roll.age((now - self.counted).min(COUNT_EVERY * 2));
-        self.counted = now;
-        self.hear_all(cx);
-        self.gateway.ask_for_rolls(cx, now);
-        if !self.is_saved {
-            self.remember(cx);
-            cx.out.save();
+        let Some(roll) = &mut cx.roll else { return self.counted = now };
+        let elapsed = now - self.counted;
+        if elapsed > MEMBERS_CALL_WITHIN {
+            self.gateway.desk.doubt(now, roll);
+            self.wakes_at = Some(now + MEMBERS_CALL_WITHIN);
         }
+        self.wakes_at.take_if(|it| now >= *it);
+        let is_count = elapsed >= COUNT_EVERY;
+        if is_count {
+            roll.age(if self.wakes_at.is_none() { elapsed.min(COUNT_EVERY * 2) } else { Span::ZERO });
+            self.counted = now;
+        }
+        // What this node hears itself outweighs the word of another.
+        if self.gateway.take_answers(cx, now) || is_count {
+            self.hear_all(cx);
+        }
+        self.gateway.advance(cx, now, visits, is_count);
     }
 
     pub fn remember(&mut self, cx: &mut Context) {
-        if let Some(roll) = cx.roll.as_ref().filter(|_| !std::mem::replace(&mut self.is_saved, true)) {
-            cx.out.update(Update::Roll(roll.save()));
-        }
+        self.gateway.remember(cx);
+    }
+
+    pub fn saved(&mut self, number: u64, is_written: bool) {
+        self.gateway.saved(number, is_written);
     }
 
     /// The ids whose holders may have come, gone or changed.
@@ -134,13 +154,12 @@ impl Pools {
         cx.roll.as_mut().map_or_else(|| std::mem::take(&mut self.dropped), Roll::take_changed)
     }
 
-    /// Whether one of these ids is in a pool of which this node is a gateway. Its [peers](Self::peers) may then have changed.
-    pub fn concern_own(&mut self, cx: &Context, ids: &BTreeSet<NodeId>) -> bool {
-        let is_own =
-            |roll: &Roll| roll.own_pools().any(|pool| ids.iter().any(|&it| pool.block_of(it).is_some()));
-        let do_concern = cx.roll.as_ref().is_some_and(is_own);
-        self.is_saved &= !do_concern;
-        do_concern
+    /// Whether the [peers](Self::peers) may differ from what they were when this was last asked.
+    pub fn has_other_guests(&mut self, cx: &Context) -> bool {
+        let (guests, is_gateway) = (self.peers(cx), cx.roll.iter().any(|it| it.own_pools().next().is_some()));
+        let is_same = self.guests.as_ref() == Some(&guests);
+        self.guests = Some(guests);
+        is_gateway && !is_same
     }
 
     /// The members that this node has tunnels for.
@@ -155,10 +174,10 @@ impl Pools {
         }
     }
 
-    /// Fails on a node that is no member.
-    pub fn leave(&mut self, cx: &mut Context, now: Time) -> Result<(), &'static str> {
+    /// Fails on a node that is no member. Otherwise the client is answered just before the node stops.
+    pub fn leave(&mut self, cx: &mut Context, now: Time, client: ClientId) -> Result<(), &'static str> {
         let member = self.member.as_mut();
-        member.map(|it| it.leave(cx, now)).ok_or("this node is no member of a pool")
+        member.map(|it| it.leave(cx, now, client)).ok_or("this node is no member of a pool")
     }
 
     /// Whether this node's seat has ended, so that it must stop.
@@ -166,7 +185,7 @@ impl Pools {
         &mut self,
         cx: &mut Context,
         now: Time,
-        hand_over: impl FnOnce(&mut Context) -> bool,
+        hand_over: impl FnOnce(&mut Context) -> Option<Option<String>>,
     ) -> bool {
         self.member.as_mut().is_some_and(|it| it.must_stop(cx, now, hand_over))
     }
@@ -182,8 +201,7 @@ impl Pools {
         self.gateway.status(cx, now)
     }
 
-    pub fn page(cx: &Context, pool: &str, from: u16) -> RollPage {
-        let (rows, next) = cx.roll.as_ref().map(|it| it.page(pool, NodeId(from))).unwrap_or_default();
-        RollPage { rows, next: next.map(|it| it.0) }
+    pub fn page(&self, cx: &Context, pool: &str, from: u16, since: Option<Bookmark>) -> RollPage {
+        self.gateway.page(cx, pool, from, since)
     }
 }

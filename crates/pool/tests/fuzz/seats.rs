@@ -11,8 +11,8 @@ use std::sync::{Arc, LazyLock};
 use jiff::Timestamp;
 use neap_config::keys::PrivateKey;
 use neap_config::policy::{Format, Policy, SigningKey, seal};
-use neap_core::NodeId;
-use neap_pool::{Bearings, Gate, Pass, Reply, Request, Roll, Token};
+use neap_core::{NodeId, Span, Time};
+use neap_pool::{Bearings, Desk, Gate, Pass, Reply, Request, Roll, Token};
 
 struct Truth {
     policy: Arc<Policy>,
@@ -42,9 +42,16 @@ static FRAMES: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
 });
 
 fn answer(request: &Request) -> Reply {
-    let (me, key) = (NodeId(1), &TRUTH.gateway);
-    let gate = Gate { me, key, wall: Timestamp::UNIX_EPOCH, has_caught_up: &|_| true, is_routed: &|_| false };
-    gate.answer(&mut Roll::new(me, TRUTH.policy.clone(), &[]), request.pass().key, request)
+    let (mut desk, roll) = (Desk::default(), &mut Roll::new(NodeId(1), TRUTH.policy.clone(), &[]));
+    let (key, later) = (&TRUTH.gateway, Time(0) + Span::secs(100));
+    let gate = Gate { key, wall: Timestamp::UNIX_EPOCH, routed: &Default::default(), is_neighbour: &|_| false };
+    desk.advance(Time(0), &gate, roll);
+    if let Err(why) = desk.hear(later, roll, request.pass().key, request.clone()) {
+        return Reply::Refused(why);
+    }
+    (0..3).for_each(|_| drop(desk.advance(later, &gate, roll)));
+    desk.saved(roll.revision(), true);
+    desk.take_replies().remove(0).1
 }
 
 fn laid_over(truth: &[u8], input: &[u8]) -> Vec<u8> {

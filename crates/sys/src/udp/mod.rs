@@ -151,13 +151,21 @@ fn steer(socket: &UdpSocket, data: Data) -> io::Result<()> {
     Ok(setsockopt(socket, sockopt::AttachReusePortCbpf, &program)?)
 }
 
+/// Opens a socket for both IP versions, or for IPv4 on a kernel without IPv6. Also gives the address to bind it to.
+pub fn open_for_any_address<T>(
+    port: u16,
+    open: impl Fn(SocketAddr) -> io::Result<T>,
+) -> io::Result<(T, SocketAddr)> {
+    let [v6, v4] = [(Ipv6Addr::UNSPECIFIED, port).into(), (Ipv4Addr::UNSPECIFIED, port).into()];
+    match open(v6) {
+        Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => Ok((open(v4)?, v4)),
+        socket => Ok((socket?, v6)),
+    }
+}
+
 impl Socket {
     pub fn bind(port: u16, data: Data) -> io::Result<Self> {
-        let [v6, v4] = [(Ipv6Addr::UNSPECIFIED, port).into(), (Ipv4Addr::UNSPECIFIED, port).into()];
-        let (first, address) = match open_queue(v6, data) {
-            Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => (open_queue(v4, data)?, v4),
-            socket => (socket?, v6),
-        };
+        let (first, address) = open_for_any_address(port, |address| open_queue(address, data))?;
         // The port is shared only once it is ours, so a second daemon still finds it taken.
         first.bind(&address.into())?;
         first.set_reuse_port(true)?;

@@ -79,8 +79,14 @@ pub struct Disk {
     /// What the next write is to hold, and whether one is wanted.
     latest: Saved,
     is_due: bool,
-    /// The write that is under way, and when it ends.
-    writing: Option<(String, Time)>,
+    /// The number of the node's last save.
+    number: u64,
+    /// The write that is under way, when it ends, and the number of the save that it is for.
+    writing: Option<(String, Time, u64)>,
+    /// What the node has yet to be told of its saves.
+    tried: Option<(u64, bool)>,
+    /// Each write of the state fails.
+    pub is_full: bool,
 }
 
 impl Disk {
@@ -93,17 +99,25 @@ impl Disk {
         self.work(now);
     }
 
-    /// Says whether every write has ended.
-    fn work(&mut self, now: Time) -> bool {
-        if let Some((text, _)) = self.writing.take_if(|(_, ends)| now >= *ends) {
-            self.file = Some(text);
+    /// When the node is next told of a save.
+    fn due(&self) -> Time {
+        self.tried.map(|_| Time(0)).or(self.writing.as_ref().map(|it| it.1)).unwrap_or(Time::NEVER)
+    }
+
+    fn work(&mut self, now: Time) {
+        if let Some((text, _, number)) = self.writing.take_if(|it| now >= it.1) {
+            self.file = if self.is_full { self.file.take() } else { Some(text) };
+            self.tried = Some((number, !self.is_full));
         }
         if self.writing.is_none() && std::mem::take(&mut self.is_due) {
-            self.writing =
-                self.delay.map(|delay| (serde_json::to_string(&self.latest).unwrap(), now + delay));
-            return self.work(now);
+            self.writing = self
+                .delay
+                .map(|delay| (serde_json::to_string(&self.latest).unwrap(), now + delay, self.number));
+            if self.delay.is_none() {
+                self.tried = Some((self.number, true));
+            }
+            self.work(now);
         }
-        self.writing.is_none()
     }
 }
 
@@ -368,7 +382,7 @@ impl Machine {
     /// Ends the daemon at once, and with it any write that the disk has yet to finish.
     pub fn kill(&mut self, now: Time) {
         self.disk.work(now);
-        self.disk.writing = None;
+        (self.disk.writing, self.disk.tried, self.disk.number) = (None, None, 0);
         self.disk.is_due = false;
         self.daemon = None;
         self.membership.stop_waiting();
@@ -399,6 +413,7 @@ impl Machine {
                     .node
                     .deadline()
                     .min(daemon.plane.due())
+                    .min(self.disk.due())
                     .min(daemon.key_work.front().map_or(Time::NEVER, |it| it.0)),
             ),
         }
@@ -424,12 +439,13 @@ impl Machine {
             node.handle(now, Input::KeyWorkDone(work.run()));
         }
         if self.long_turn.contains(&now.time)
-            || !inbox.is_urgent.swap(false, Relaxed) && now.time < node.deadline()
+            || !inbox.is_urgent.swap(false, Relaxed) && now.time < node.deadline().min(self.disk.due())
         {
             return;
         }
-        if self.disk.work(now.time) {
-            node.handle(now, Input::Saved);
+        self.disk.work(now.time);
+        if let Some((number, is_written)) = self.disk.tried.take() {
+            node.handle(now, Input::Saved { number, is_written });
         }
         for (envelope, datagram) in inbox.mail.take_packets() {
             node.handle(now, Input::Packet(envelope, &datagram));
@@ -487,7 +503,10 @@ impl Machine {
                         None => {}
                     }
                 }
-                Output::Save => self.disk.save(now.time),
+                Output::Save(number) => {
+                    self.disk.number = number;
+                    self.disk.save(now.time);
+                }
                 Output::Change(time, line) => {
                     self.change_log += &format!("{} {line}\n", time.as_microsecond())
                 }

@@ -67,6 +67,11 @@ impl Machine {
         self.membership.latest.clone().filter(|_| self.is_running())
     }
 
+    /// Whether `neap join` would have exited with 0 by now.
+    pub fn has_joined(&self) -> bool {
+        self.membership.first.is_some()
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.membership.due.is_some()
     }

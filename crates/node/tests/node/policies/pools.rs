@@ -1,6 +1,9 @@
 //! Servers that join a pool by a token. Nodes 1 and 2 are its gateways, node 3 is at a far site, and the other hosts are servers.
 
+mod confirming;
 mod figures;
+mod holders;
+mod leaves;
 mod seeded;
 
 use std::collections::BTreeSet;
@@ -40,9 +43,14 @@ impl Fleet {
     }
 
     fn token(&self, secret: u8, expires: i64) -> String {
+        self.token_of(0, secret, expires)
+    }
+
+    fn token_of(&self, nth_pool: usize, secret: u8, expires: i64) -> String {
         let Inviter { policy, key, trusted, .. } = Inviter::load(&self.path("fleet.toml")).unwrap();
-        let bearings = Bearings::new(&policy, &policy.pools[0], trusted);
-        Token::write(&key, &[secret; 32], "web", Timestamp::from_second(expires).unwrap(), &bearings)
+        let pool = &policy.pools[nth_pool];
+        let bearings = Bearings::new(&policy, pool, trusted);
+        Token::write(&key, &[secret; 32], &pool.name, Timestamp::from_second(expires).unwrap(), &bearings)
     }
 
     /// The host becomes a new server, with a new key and an empty disk.
@@ -86,9 +94,14 @@ impl Fleet {
         self.network.status(host).id
     }
 
-    fn leave(&mut self, host: usize) {
-        assert!(matches!(self.network.ask(host, Request::Leave), Answer::Leaving(it) if it.is_heard));
+    /// Gives the reason if no gateway has stored the member's figures.
+    fn leave(&mut self, host: usize) -> Option<String> {
+        let Answer::Leaving(leaving) = self.network.ask(host, Request::Leave) else {
+            panic!("it is refused")
+        };
+        assert!(leaving.is_heard);
         self.network.until("it has stopped", |it| !it[host].is_running());
+        leaving.unkept
     }
 
     /// From the host to another, between the addresses that they have now.
@@ -182,7 +195,7 @@ fn a_member_that_leaves_or_is_gone_leaves_nothing_behind() {
 
         let (mut has_missed_it, events) = (false, fleet.network[1].events.len());
         if does_leave {
-            fleet.leave(4)
+            fleet.leave(4);
         } else {
             fleet.network.crash(4)
         }

@@ -46,7 +46,7 @@ fn the_figures_of_a_member_that_leaves_are_whole_if_any_gateway_can_store_them_a
         failing.iter().for_each(|&it| std::fs::write(obstacle(&fleet, it), "").unwrap());
         fleet.network.run_for(Span::secs(12));
         let sent = send_for(&mut fleet, Span::secs(seconds));
-        fleet.leave(MEMBER);
+        assert_eq!(fleet.leave(MEMBER).is_some(), failing.len() == 2);
         let report = report(&mut fleet);
         if failing.len() == 2 {
             assert_eq!(report.unheard.len(), 1, "{report:?}");
