@@ -111,12 +111,15 @@ impl Config {
         source.config(toml::from_str(text).map_err(|error| source.syntax(&error))?)
     }
 
-    /// Reads the private key. A relative path starts at the directory of `file`, the configuration.
+    /// Where the private key is. A relative path starts at the directory of `file`, the configuration.
+    pub fn key_path(&self, file: &Path) -> Option<PathBuf> {
+        Some(file.with_file_name("").join(self.encryption.key_file.as_ref()?))
+    }
+
     fn load_key(&mut self, file: &Path) -> Result<(), Error> {
-        let Some(path) = &self.encryption.key_file else { return Ok(()) };
+        let Some(path) = self.key_path(file) else { return Ok(()) };
         let refuse =
             |message: String| Error { file: file.to_owned(), line: None, message: hide_keys(&message) };
-        let path = file.with_file_name("").join(path);
         let key = PrivateKey::load(&path).map_err(|problem| {
             refuse(format!("private_key_file: {} {problem}", Plain(&path.to_string_lossy())))
         })?;

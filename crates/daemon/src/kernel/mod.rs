@@ -177,7 +177,7 @@ impl KernelThread {
         let file = file.to_string();
         self.adopt(reconciler, settings).context(file)?;
         *self.shared.reloaded_files.lock() =
-            [&self.file].into_iter().chain(&new.encryption.key_file).cloned().collect();
+            [self.file.clone()].into_iter().chain(new.key_path(&self.file)).collect();
         Ok(changes)
     }
 
