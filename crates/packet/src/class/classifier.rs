@@ -6,8 +6,6 @@ use neap_core::Metered;
 
 use super::registry::{ClassId, Classes, Compiled};
 use crate::dissect::Dissection;
-use crate::icmp;
-use crate::ip::IpPacket;
 use crate::tally::Tally;
 use crate::tenant::Tenancy;
 
@@ -53,18 +51,15 @@ impl Classifier {
         slot.1
     }
 
-    /// When a packet that has just been classified may use a metered tunnel. An ICMP error has a part of the packet that it
-    /// quotes, so it may never if that may not.
+    /// When a packet that has just been classified may use a metered tunnel.
     #[inline(always)]
-    pub fn metered(&mut self, packet: &IpPacket<'_>, class: ClassId, tenancy: Tenancy) -> Metered {
-        if !self.compiled.metered.is_empty()
-            && let Some(quote) = icmp::quote(packet).map(Dissection::of_view)
-            && let quoted = self.look_up(&quote, quote.dscp(), tenancy.key)
-            && self.compiled.metered(quoted) == Metered::Never
-        {
-            return Metered::Never;
-        }
+    pub fn metered(&self, class: ClassId) -> Metered {
         self.compiled.metered(class)
+    }
+
+    /// Whether the packet that an ICMP error quotes, which was of this tenant, may never use one.
+    pub fn is_never(&self, quote: &Dissection<'_>, tenancy: Tenancy) -> bool {
+        self.metered(self.compiled.find(&quote.headers(), quote.dscp(), tenancy.key)) == Metered::Never
     }
 
     pub fn has_never(&self) -> bool {

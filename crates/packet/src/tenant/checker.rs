@@ -111,6 +111,13 @@ impl Checker {
         self.regions.get_or_insert_with(PairCache::new).recall(tenancy.position.into(), packet, work_out)
     }
 
+    /// Whose the packet was that an ICMP error quotes. The error itself is of the tenant at that packet's other end.
+    pub fn whose_quote(&self, quote: &Dissection<'_>) -> Tenancy {
+        let headers = quote.headers();
+        let verdict = self.rules.between(headers.outer_addresses(), headers.wrapper.map(|it| it.vni));
+        self.rules.tenancy(verdict.unwrap_or_else(|denial| Some(denial.tenant())))
+    }
+
     pub fn has_regions(&self, tenants: &Tenants) -> bool {
         self.rules.has_regions() && !tenants.is_empty()
     }

@@ -585,18 +585,24 @@ impl Recorder {
     #[inline(always)]
     pub(crate) fn terms(&mut self, packet: &IpPacket<'_>, (tenancy, class): (Tenancy, ClassId)) -> Terms {
         let region = self.checker.region(&self.traffic.tenants, packet, tenancy);
-        let own = Terms { metered: self.classifier.metered(packet, class, tenancy), region };
+        let own = Terms { metered: self.classifier.metered(class), region };
         match self.classifier.has_never() || self.checker.has_regions(&self.traffic.tenants) {
             true => self.sure_terms(packet, own),
             false => own,
         }
     }
 
-    /// The class and tenant of a later fragment may be guesses, and so may those of one that an ICMP error quotes. So it
+    /// An ICMP error has a part of the packet that it quotes, so it keeps off metered tunnels if that must.
+    ///
+    /// The class and tenant of a later fragment may be guesses, and so may those of one that an error quotes. So it
     /// has the terms of its datagram's first fragment, or else the strictest that any could have had.
     #[inline(never)]
-    fn sure_terms(&self, packet: &IpPacket<'_>, own: Terms) -> Terms {
-        let quotes_later = icmp::quote(packet).is_some_and(|it| Dissection::of_view(it).lacks_ports());
+    fn sure_terms(&self, packet: &IpPacket<'_>, mut own: Terms) -> Terms {
+        let quote = icmp::quote(packet).map(Dissection::of_view);
+        if quote.as_ref().is_some_and(|it| self.classifier.is_never(it, self.checker.whose_quote(it))) {
+            own.metered = Metered::Never;
+        }
+        let quotes_later = quote.is_some_and(|it| it.lacks_ports());
         let shared = self.traffic.terms_fragments.share_if_sure(Dissection::of(packet).fragments(), own);
         shared.filter(|_| !quotes_later).unwrap_or_else(|| Terms {
             metered: if self.classifier.has_never() { Metered::Never } else { own.metered },

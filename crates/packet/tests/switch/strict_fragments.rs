@@ -1,4 +1,4 @@
-//! No fragment escapes a strict rule, although only the first of a datagram shows its class and tenant.
+//! No fragment or ICMP error escapes a strict rule, although its own headers do not show whose data it has.
 
 use neap_core::{Metered, Priority};
 use neap_packet::{Class, Match, Region, Switch, Tenant, Terms};
@@ -13,18 +13,17 @@ const HOSTS: [[&str; 2]; 2] = [["10.0.0.2", "10.0.0.3"], ["fd00::2", "fd00::3"]]
 const BACKUP: u16 = 873;
 const CONFINED: u8 = 5;
 
+fn never(entry: Match) -> Class {
+    let metered = Some(Metered::Never);
+    Class { name: "backup".into(), matches: vec![entry], priority: Priority::Normal, protect: false, metered }
+}
+
 /// One port may never cross a metered tunnel, and one of two tenants has a region.
 fn switch() -> Switch {
     let by_vni = |name, vni: u8| Tenant { vnis: vec![vni.into()..=vni.into()], ..tenant(name, &[], &[]) };
     let (traffic, switch) =
         switch_with(&[Tenant { within: vec!["eu".into()], ..by_vni("a", CONFINED) }, by_vni("b", 6)]);
-    traffic.classes.configure(&[Class {
-        name: "backup".into(),
-        matches: vec![Match { ports: Some(vec![BACKUP..=BACKUP]), ..Match::default() }],
-        priority: Priority::Normal,
-        protect: false,
-        metered: Some(Metered::Never),
-    }]);
+    traffic.classes.configure(&[never(Match { ports: Some(vec![BACKUP..=BACKUP]), ..Match::default() })]);
     switch
 }
 
@@ -113,4 +112,19 @@ fn an_error_that_quotes_a_later_fragment_has_every_rule() {
     let later = &cut(HOSTS[1], 1, &wrapped((true, true), 0))[1];
     let too_big = ip([HOSTS[1][1], HOSTS[1][0]], 0, 58, &[&[2, 0, 0, 0, 0, 0, 5, 0], &later[..]].concat());
     assert_eq!(rules(&mut switch(), &too_big), (true, true));
+}
+
+#[test]
+fn an_error_has_the_class_that_its_quote_had_in_the_senders_tenant() {
+    let [from, to] = HOSTS[0];
+    let [a, b] = [from, to].map(|it| format!("{it}/32"));
+    let (traffic, mut switch) = switch_with(&[tenant("a", &[&a], &[&b]), tenant("b", &[&b], &[&a])]);
+    traffic.classes.configure(&[never(Match { tenants: Some(vec!["a".into()]), ..Match::default() })]);
+    for (ends @ [source, dest], is_never) in [([from, to], true), ([to, from], false)] {
+        let packet = ip(ends, 0, UDP, &ported([1, 2], &[]));
+        let error = ip([dest, source], 0, 1, &[&[3, 3, 0, 0, 0, 0, 0, 0], &packet[..]].concat());
+        assert_eq!(rules(&mut switch, &packet).0, is_never);
+        // Either error is tenant a's, or quotes a packet that was.
+        assert!(rules(&mut switch, &error).0);
+    }
 }
