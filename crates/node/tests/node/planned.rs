@@ -274,3 +274,24 @@ fn a_drain_outlasts_the_restart_of_a_node_without_state() {
     network.restart(1);
     assert!(network.status(1).drained, "known issue: only the state has a drain");
 }
+
+#[test]
+fn packets_that_are_catching_up_after_one_restart_wait_for_the_next() {
+    for (first, second) in [(1, 3), (1, 2), (2, 3), (3, 2), (1, 4)] {
+        let mut network = Network::new(4, &[]);
+        network.plug_delayed(&[(1, 2, 8), (2, 3, 8), (3, 4, 8)]);
+        (1..=4).for_each(|node| network.keep_state(node));
+        network.start_all();
+        let stream = network.stream(1, 4, 100);
+        network[stream].every = Span::millis(10);
+        network.run_for(Span::secs(10));
+        for node in [first, second] {
+            network.stop(node);
+            network.run_for(Span::millis(1500));
+            network.start(node);
+            network.run_for(Span::millis(1100));
+        }
+        network.run_for(Span::secs(15));
+        assert_eq!(network.lost(&[stream]), 0, "{first}, then {second}: {}", network.losses(&[stream]));
+    }
+}

@@ -1,6 +1,6 @@
 //! Decides which packets wait for a route, a record, a key or an allowed path, and tries them again.
 
-use neap_core::{NodeId, Priority};
+use neap_core::{NodeId, Priority, Span};
 use neap_packet::{DataPacket, Fate, IpPacket, Switch};
 
 use super::Filler;
@@ -75,13 +75,19 @@ impl Filler<'_> {
                     None => self.transit(now, sender, packet, switch),
                 }
             };
-            match relay(false) {
+            let fate = match relay(false) {
                 // The route that has come back leads along the trail, and the destination's own link never does.
                 Fate::Revisit => relay(true),
                 // A daemon relays nothing after its goodbye, nor the next one until it has heard from its neighbours.
                 Fate::NoTransit => Fate::NoRoute,
                 fate => fate,
+            };
+            // A packet that joined a line while it was catching up may meet a restart that had not begun then.
+            if waiting::may_mend(fate) {
+                let patience = self.patience(fate, packet.source, packet.dest, &mut packet.bytes);
+                packet.until = packet.until.max(packet.since + patience);
             }
+            fate
         });
         self.queue_kept(|key, packet| lines.add(now, key, packet, snapshot));
         fates.into_iter().for_each(|fate| self.count(fate));
@@ -205,20 +211,24 @@ impl Filler<'_> {
         self.plane.waiting.key(self.snapshot.table.me(), source, bytes, (node, priority)).bound_by(terms)
     }
 
-    fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) -> Packet {
+    /// How long a packet that has met this fate may wait.
+    fn patience(&self, fate: Fate, source: Source, dest: Option<NodeId>, bytes: &mut [u8]) -> Span {
         let Snapshot { awaited, table, .. } = &**self.snapshot;
+        match fate {
+            Fate::NoKey => RESTART_WAIT,
+            Fate::Pending if source == Source::Host => RESTART_WAIT,
+            Fate::Pending if DataPacket::parse(bytes).is_ok_and(|it| awaited.holds_up(&it)) => RESTART_WAIT,
+            _ => awaited.patience(self.now, source == Source::Host || dest == Some(table.me()), dest),
+        }
+    }
+
+    fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) -> Packet {
         let dest = match source {
             Source::Host => self.node_for(bytes, switch),
             _ => DataPacket::parse(bytes).ok().map(|packet| packet.header.dest),
         };
-        let has_arrived = source != Source::Host && dest == Some(table.me());
-        let patience = match fate {
-            Fate::NoKey => RESTART_WAIT,
-            Fate::Pending if source == Source::Host => RESTART_WAIT,
-            Fate::Pending if DataPacket::parse(bytes).is_ok_and(|it| awaited.holds_up(&it)) => RESTART_WAIT,
-            _ => awaited.patience(self.now, source == Source::Host || has_arrived, dest),
-        };
-        let until = self.now + patience;
+        let has_arrived = source != Source::Host && dest == Some(self.snapshot.table.me());
+        let until = self.now + self.patience(fate, source, dest, bytes);
         Packet { since: self.read, until, fate, source, dest, has_arrived, bytes: bytes.into() }
     }
 }
