@@ -418,3 +418,28 @@ fn packets_that_the_senders_seal_stops_give_no_figure_that_is_too_low() {
     let (row, lacking) = finish(&mut network, game);
     assert_eq!((row.loss, row.longest_gap_ms, lacking), (None, None, vec![Reason::Refused]));
 }
+
+/// How the p99 that `neap sla` gives compares with the receiver's, if a node often stands still for 15 ms.
+fn share_of_the_true_p99(node: usize) -> f64 {
+    let (mut network, game) = line();
+    network[game].every = Span::millis(5);
+    for _ in 0..60 {
+        network.stall(node, Span::millis(15));
+        network.run_for(Span::millis(307));
+    }
+    let (row, _) = finish(&mut network, game);
+    let mut delays = Vec::from_iter(network[game].arrived.values().map(|it| it.delay));
+    delays.sort();
+    row.most_p99_ms.unwrap() / (delays[delays.len() * 99 / 100].as_secs() * 1e3)
+}
+
+#[test]
+fn short_stalls_of_a_relay_or_the_far_end_are_in_the_p99() {
+    assert!([2, 3].map(share_of_the_true_p99).iter().all(|it| (0.95..1.05).contains(it)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the sender's short stalls are not in the p99")]
+fn so_are_those_of_the_sender() {
+    assert!(share_of_the_true_p99(1) > 0.9, "known issue: the sender's short stalls are not in the p99");
+}
