@@ -12,14 +12,13 @@ use neap_api::control::sla::{Query, Reason};
 use serde::{Deserialize, Serialize};
 
 use super::Store;
-use super::clocks::Edges;
 use super::files::{self, Files};
-use super::ledger::{Neighbour, UNCOPIED_S};
+use super::ledger::{Neighbour, SAME_CLOCK_S, UNCOPIED_S};
 use super::minutes::{hour_of, start_of};
 use super::record::records;
 use super::share::Share;
 
-/// What a member sends for a copy of its records.
+/// What a member sends for a copy of its records. The second that its clock shows follows.
 #[derive(Serialize, Deserialize)]
 enum Addition {
     /// It has never had traffic.
@@ -60,6 +59,22 @@ impl Files {
     /// The minute of the member's last record, if it said then that it was leaving.
     fn left(&self) -> std::path::PathBuf {
         self.0.join("left")
+    }
+
+    /// The most seconds by which the member's clock has differed from the gateway's, if that was enough to matter.
+    fn clock_file(&self) -> std::path::PathBuf {
+        self.0.join("clock")
+    }
+
+    fn clock_off_s(&self) -> i64 {
+        fs::read(self.clock_file()).ok().and_then(|it| it.try_into().ok()).map_or(0, i64::from_le_bytes)
+    }
+
+    /// Whether a wrong clock may have put some of the member's minutes on the other side of one of these edges.
+    fn may_cross(&self, first: impl FnOnce() -> i64, edges: [i64; 2]) -> Option<i64> {
+        let off_s = Some(self.clock_off_s()).filter(|&it| it > 0)?;
+        let near = first().saturating_sub(off_s)..((self.last_minute()? + 1) * 60).saturating_add(off_s);
+        edges.iter().any(|edge| near.contains(&(edge * 60))).then_some(off_s)
     }
 
     fn last_minute(&self) -> Option<i64> {
@@ -111,7 +126,8 @@ impl Store {
             (Some(mark), Some(copied)) if copied.mark == mark => self.beyond(&copied.hours)?,
             (Some(mark), _) => Addition::Mark(mark),
         };
-        Ok(postcard::to_stdvec(&addition).expect("these are plain fields"))
+        let second = self.recent.lock().time.as_second();
+        Ok(postcard::to_stdvec(&(addition, second)).expect("these are plain fields"))
     }
 
     fn beyond(&self, copied: &[(i64, u64)]) -> io::Result<Addition> {
@@ -139,10 +155,20 @@ impl Store {
         is_leaving: bool,
         mut ask: impl FnMut(Option<Copied>) -> Result<Vec<u8>, String>,
     ) -> Result<(), String> {
-        let began = self.recent.lock().time.as_second();
-        let mut ask = |copied| postcard::from_bytes(&ask(copied)?).map_err(|it| it.to_string());
+        let present = || self.recent.lock().time.as_second();
+        let began = present();
+        let mut ask = |copied| {
+            let bytes = ask(copied)?;
+            let (addition, rest) = postcard::take_from_bytes(&bytes).map_err(|it| it.to_string())?;
+            Ok((addition, postcard::from_bytes::<i64>(rest).ok()))
+        };
         let outcome = match ask(None) {
-            Ok(Addition::Mark(mark)) => self.copy_files(mark, is_leaving, ask),
+            Ok((Addition::Mark(mark), second)) => {
+                // Each of the times is that of a node's last update, and so up to a second old.
+                let off_s = second.map_or(0, |it| it.abs_diff(it.clamp(began - 1, present().max(began) + 1)));
+                let off_s = off_s.try_into().unwrap_or(i64::MAX);
+                self.copy_files((mark, off_s), is_leaving, |copied| Ok(ask(copied)?.0))
+            }
             // The member may have died, and that excuses its last seconds.
             Err(why) if !is_leaving => return Err(why),
             other => other.map(drop),
@@ -158,12 +184,15 @@ impl Store {
 
     fn copy_files(
         &self,
-        mark: u64,
+        (mark, clock_off_s): (u64, i64),
         is_leaving: bool,
         mut ask: impl FnMut(Option<Copied>) -> Result<Addition, String>,
     ) -> Result<(), String> {
         let files = self.files.as_ref().ok_or("the gateway has no state_dir")?;
         let (copy, words) = (files.copy(mark), |error: io::Error| error.to_string());
+        if clock_off_s >= SAME_CLOCK_S && clock_off_s > copy.clock_off_s() {
+            copy.replace(&copy.clock_file(), &clock_off_s.to_le_bytes()).map_err(words)?;
+        }
         // A sound member has no more hours, and any other is not asked for ever.
         for _ in 0..=files::KEPT_HOURS {
             // A minute may still be filed after the next hour's first.
@@ -194,8 +223,9 @@ impl Store {
             let copy = files.copy(mark);
             let hours = copy.hours().ok()?;
             // The open minutes may lie in the hour after the last file's.
-            let hours =
-                Vec::from_iter(hours.range(hour_of(minutes.start) - 1..=hour_of(minutes.end)).copied());
+            let margin = copy.clock_off_s() / 60;
+            let near = hour_of(minutes.start - margin) - 1..=hour_of(minutes.end + margin);
+            let hours = Vec::from_iter(hours.range(near).copied());
             (!hours.is_empty()).then(|| Holding {
                 mark,
                 closed_bytes: hours.iter().map(|&hour| files::length(&copy.minutes(hour)).unwrap_or(0)).sum(),
@@ -213,16 +243,21 @@ impl Store {
         let (minutes, time) = (self.span(query)?, self.recent.lock().time);
         let mut sum = Share { minutes: minutes.clone(), began: i64::MIN, ..Share::default() };
         for copy in self.files.iter().flat_map(|files| marks.iter().map(|&mark| files.copy(mark))) {
+            let store = Self::new(Some(copy.0.clone()));
+            let began = || store.first_second(&store.in_memory());
+            if let Some(off_s) = copy.may_cross(
+                || copy.first_unfiled_minute().map_or_else(began, |it| it * 60),
+                [minutes.start, minutes.end],
+            ) {
+                sum.clock_off_s = sum.clock_off_s.max(off_s);
+                sum.by_site.entry(site.into()).or_default();
+            }
             let Some(last) = copy.last_minute().filter(|&it| it >= minutes.start) else { continue };
             let has_left = fs::read(copy.left()).is_ok_and(|it| it == last.to_le_bytes());
             let first = copy.first_unfiled_minute().unwrap_or(i64::MIN);
-            let store = Self::new(Some(copy.0));
             store.recent.lock().time = time.max(start_of(last + 1));
             let [since, until] = [minutes.start, minutes.end.min(last + 1)].map(start_of).map(Some);
             let share = store.share(site, &Query { since, until, ..query.clone() })?;
-            // The reading of a member that ended within the span is of another time than the span's end.
-            let at_edges = |[start, end]: Edges| [start, end.filter(|_| share.minutes.end == minutes.end)];
-            sum.clocks.extend(share.clocks.into_iter().map(at_edges));
             for (site, mut totals) in share.by_site {
                 // A member that fell silent while it was sending may have sent more than its last record has.
                 let lacking = totals.sites.values().filter_map(|it| it.lacking.get(&Reason::Restart));

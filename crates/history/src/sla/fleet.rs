@@ -17,6 +17,15 @@ use super::rows::Doubts;
 use super::share::Share;
 use super::totals::Totals;
 
+/// What one share says of its clock.
+struct Clock {
+    node: String,
+    /// Those that it has figures from.
+    sites: Vec<String>,
+    readings: Edges,
+    known_off_s: i64,
+}
+
 #[derive(Default)]
 pub struct FleetSum {
     by_site: BTreeMap<String, Totals>,
@@ -24,8 +33,7 @@ pub struct FleetSum {
     partial: BTreeSet<Option<String>>,
     minutes: Option<Range<i64>>,
     ledger: Ledger,
-    /// Each share's node, with the sites that it has figures from, and its clocks' readings.
-    clocks: Vec<(String, Vec<String>, Vec<Edges>)>,
+    clocks: Vec<Clock>,
     /// The nodes that have been asked.
     names: BTreeMap<u16, String>,
     report: FleetSla,
@@ -53,7 +61,13 @@ impl FleetSum {
             report.first_records.insert(node.into(), start_of(share.began.div_euclid(60)));
         }
         self.ledger.merge(share.ledger);
-        self.clocks.push((node.into(), share.by_site.keys().cloned().collect(), share.clocks));
+        let sites = share.by_site.keys().cloned().collect();
+        self.clocks.push(Clock {
+            node: node.into(),
+            sites,
+            readings: share.clock,
+            known_off_s: share.clock_off_s,
+        });
         share.by_site.into_iter().for_each(|(site, it)| self.by_site.entry(site).or_default().add_beside(it));
     }
 
@@ -81,13 +95,15 @@ impl FleetSum {
     /// A node whose clock was off by some minutes has that much of another time at each end of the span.
     fn doubt_wrong_clocks(&mut self, minutes: &Range<i64>) {
         let judges = [0, 1].map(|edge| {
-            let all = self.clocks.iter().flat_map(|it| &it.2).filter_map(|it| it[edge]);
+            let all = self.clocks.iter().filter_map(|it| it.readings[edge]);
             clocks::judge(&Vec::from_iter(all))
         });
-        for (node, sites, readings) in &self.clocks {
-            let each = readings.iter().flat_map(|it| it.iter().zip(&judges));
-            let Some(off) = each.filter_map(|(reading, judge)| judge((*reading)?)).max() else { continue };
-            let width = (off + 59) / 60;
+        for Clock { node, sites, readings, known_off_s } in &self.clocks {
+            let judged = readings.iter().zip(&judges).filter_map(|(reading, judge)| judge((*reading)?));
+            let width = judged.fold(*known_off_s, i64::max).saturating_add(59) / 60;
+            if width == 0 {
+                continue;
+            }
             let doubtful =
                 minutes.clone().filter(|it| it - minutes.start < width || minutes.end - it <= width);
             for site in sites {

@@ -12,9 +12,9 @@ use neap_core::MAX_REPLY;
 
 use super::Store;
 use super::clocks::Edges;
-use super::files::Reader;
+use super::files::{self, Reader};
 use super::ledger::Ledger;
-use super::minutes::minute_of;
+use super::minutes::{hour_of, minute_of};
 use super::query::Gathered;
 use super::record::{self, Record};
 use super::totals::{MOST_ROWS, Only, Totals};
@@ -37,8 +37,9 @@ pub struct Share {
     pub(super) began: i64,
     pub(super) awaited_since: Option<Timestamp>,
     pub(super) ledger: Ledger,
-    /// Those of each node whose figures are in the share.
-    pub(super) clocks: Vec<Edges>,
+    pub(super) clock: Edges,
+    /// In a sum of copies, by how much a member's clock was off whose figures may be on the wrong side of the span's edges.
+    pub(super) clock_off_s: i64,
 }
 
 fn frame(totals: Totals) -> Vec<u8> {
@@ -52,8 +53,8 @@ impl Share {
         let ((mark, has_copies, site, minutes, first_recorded, awaited_since), rest) =
             postcard::take_from_bytes::<(_, _, _, _, i64, _)>(bytes).ok()?;
         let (Record { mut totals, .. }, rest) = record::parse(rest)?;
-        let (began, clocks, frames): (_, _, Vec<(String, Vec<u8>)>) = match rest {
-            [] => (first_recorded.saturating_mul(60), Vec::new(), Vec::new()),
+        let (began, clock, clock_off_s, frames): (_, _, _, Vec<(String, Vec<u8>)>) = match rest {
+            [] => (first_recorded.saturating_mul(60), [None; 2], 0, Vec::new()),
             _ => postcard::from_bytes(rest).ok()?,
         };
         let ledger = std::mem::take(&mut totals.ledger);
@@ -62,11 +63,12 @@ impl Share {
             true => [(site, totals)].into(),
             false => frames.into_iter().map(of_site).collect::<Option<_>>()?,
         };
-        Some(Self { mark, has_copies, by_site, minutes, began, awaited_since, ledger, clocks })
+        Some(Self { mark, has_copies, by_site, minutes, began, awaited_since, ledger, clock, clock_off_s })
     }
 
     pub(super) fn pack(self) -> Vec<u8> {
-        let Self { mark, has_copies, by_site, minutes, began, awaited_since, ledger, clocks } = self;
+        let Self { mark, has_copies, by_site, minutes, began, awaited_since, ledger, clock, clock_off_s } =
+            self;
         let site = by_site.keys().next().cloned().unwrap_or_default();
         let several = by_site.iter().filter(|_| by_site.len() > 1);
         let frames = Vec::from_iter(several.map(|(site, totals)| (site.clone(), frame(totals.clone()))));
@@ -74,7 +76,7 @@ impl Share {
         by_site.into_values().for_each(|it| all.add_beside(it));
         let head =
             postcard::to_stdvec(&(mark, has_copies, site, minutes, began.div_euclid(60), awaited_since));
-        let [head, rest] = [head, postcard::to_stdvec(&(began, clocks, frames))]
+        let [head, rest] = [head, postcard::to_stdvec(&(began, clock, clock_off_s, frames))]
             .map(|it| it.expect("these are plain fields"));
         [head, frame(all), rest].concat()
     }
@@ -92,7 +94,7 @@ impl Share {
 }
 
 impl Store {
-    /// `site` is the node's present one. It stands in where the records name none.
+    /// `site` is the node's present one. It stands in if no record names one.
     pub fn share(&self, site: &str, query: &Query) -> Result<Share, String> {
         let recent = self.in_memory();
         let Gathered { mut totals, minutes, first_recorded, awaited_since, .. } =
@@ -101,7 +103,7 @@ impl Store {
 
         let no_rows = Only { sites: Some(BTreeSet::new()), ..Only::default() };
         let look = |minutes| self.sum(&mut Reader::default(), &recent, minutes, &no_rows);
-        let clocks = vec![[minutes.start, minutes.end].map(|edge| look(edge - 1..edge).1)];
+        let clock = [minutes.start, minutes.end].map(|edge| look(edge - 1..edge).1);
         // A ledger's entries reach back. Most do so by seconds, but a copy may have been made up for at any later time.
         let last = if has_copies { minute_of(recent.time).max(minutes.end) } else { minutes.end };
         let mut ledger = std::mem::take(&mut totals.ledger);
@@ -124,11 +126,25 @@ impl Store {
             }
             // The neighbours' ledgers tell whether the node was in the fleet before its records begin.
             totals.excuse(Reason::Down, |minute| minute <= first_recorded);
-            let from_site = if from_site.is_empty() { site.into() } else { from_site };
+            let from_site = match from_site.is_empty() {
+                true => self.first_site(minutes.start).unwrap_or_else(|| site.into()),
+                false => from_site,
+            };
             by_site.entry(from_site).or_default().merge(totals, &Only::default());
         }
         let began = self.first_second(&recent);
-        Ok(Share { mark: None, has_copies, by_site, minutes, began, awaited_since, ledger, clocks })
+        Ok(Share { has_copies, by_site, minutes, began, awaited_since, ledger, clock, ..Share::default() })
+    }
+
+    /// The first site that the files name from this minute's hour on. Version 0.5.0 named none.
+    fn first_site(&self, minute: i64) -> Option<String> {
+        let files = self.files.as_ref()?;
+        let named = |&hour: &i64| {
+            let bytes = files::read(&files.minutes(hour)).ok()?;
+            record::records(&bytes).flat_map(|it| it.totals.from_sites).find(|it| !it.is_empty())
+        };
+        let hours = Vec::from_iter(files.hours().ok()?.split_off(&hour_of(minute)));
+        named(hours.get(hours.partition_point(|it| named(it).is_none()))?)
     }
 
     fn packed_answer(&self, site: &str, Question { query, about, .. }: &Question) -> Result<Vec<u8>, String> {

@@ -292,6 +292,8 @@ fn the_last_releases_minutes_are_lacking_for_a_tenant_and_for_nobody_else() {
 
 fn copy(gateway: &Store, member: &Store, is_leaving: bool) {
     let neighbour = Neighbour { id: 9, site: "fra".into(), since: at(0), is_member: true };
+    let time = [gateway, member].map(|it| it.recent.lock().time).into_iter().max();
+    gateway.recent.lock().time = time.unwrap();
     gateway
         .copy_from(&neighbour, is_leaving, |copied| Ok(member.addition(copied.as_ref()).unwrap()))
         .unwrap();
@@ -431,4 +433,17 @@ fn a_member_with_a_new_id_has_its_records_and_not_those_that_lay_under_that_id()
         assert_eq!(counted(&store, 0..5), (500, vec![]));
     }
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
+}
+
+#[test]
+fn records_that_name_no_site_stay_with_the_first_one_that_later_records_name() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    run(&store, 0..200);
+    for minute in 200..400 {
+        store.note(Update { site: if minute < 300 { "fra" } else { "ams" }.into(), ..update(minute, []) });
+        store.save(false);
+    }
+    let query = Query { since: Some(at(10)), until: Some(at(20)), ..Query::default() };
+    assert!(store.share("ams", &query).unwrap().by_site.keys().eq(["fra"]));
 }

@@ -78,3 +78,20 @@ fn an_idle_member_that_dies_leaves_nothing_missing() {
         assert_eq!(report(&mut fleet).unheard, [""; 0]);
     }
 }
+
+#[test]
+fn a_former_member_whose_clock_put_its_figures_before_the_span_is_named() {
+    let mut fleet = fleet();
+    fleet.network.stop(MEMBER);
+    (fleet.network[MEMBER].wall_ahead_s, fleet.network[MEMBER].sla_dir) =
+        (-600, Some(tempfile::tempdir().unwrap()));
+    fleet.network.start(MEMBER);
+    fleet.until_attached(MEMBER);
+    send_for(&mut fleet, Span::secs(20));
+    fleet.leave(MEMBER);
+    let report = report(&mut fleet);
+    assert!(
+        report.rows.is_empty() && report.lacking.values().any(|it| it.contains_key(&Reason::WrongClock)),
+        "{report:?}"
+    );
+}
