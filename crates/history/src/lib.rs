@@ -7,6 +7,7 @@
 
 mod clock;
 mod draft;
+mod flusher;
 mod readings;
 mod recall;
 mod ring;
@@ -31,6 +32,7 @@ use parking_lot::Mutex;
 use self::clock::Clock;
 pub use self::draft::{Draft, DraftPath, Subject};
 use self::draft::{EntryBuilder, SearchBudget};
+use self::flusher::Flusher;
 use self::readings::{Latest, Period, Summary};
 pub use self::recall::Present;
 use self::ring::Ring;
@@ -127,6 +129,7 @@ impl Archive {
 
     pub fn writer(self: Arc<Self>, name: impl Fn(NodeId) -> String + Send + 'static) -> io::Result<Writer> {
         let ((sender, batches), (alive, ended)) = (mpsc::sync_channel(MOST_BATCHES), mpsc::channel());
+        let flusher = Flusher::start()?;
         std::thread::Builder::new().name("history".into()).spawn(move || {
             let (_alive, mut budget) = (alive, SearchBudget::default());
             loop {
@@ -136,6 +139,8 @@ impl Archive {
                     Err(RecvTimeoutError::Disconnected) => return self.finish(),
                 }
                 self.sla.save(false);
+                flusher.flush(self.sla.take_unflushed());
+                flusher.flush(self.kept.lock().rings.iter_mut().filter_map(Ring::take_unflushed));
             }
         })?;
         Ok(Writer { batches: Some(sender), ended })

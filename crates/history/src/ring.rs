@@ -34,11 +34,14 @@ pub(crate) struct Ring {
     run: Option<(Entry, u64)>,
     /// The length of the newer file when this run last wrote to it.
     length: Option<u64>,
+    /// It has had a trouble since its file was last flushed.
+    has_new_trouble: bool,
 }
 
 /// Adds an entry to one of the rings.
 pub(crate) fn push(rings: &mut [Ring], index: usize, entry: &Entry) {
     write_line(&mut rings[index].unsaved, entry);
+    rings[index].has_new_trouble |= entry.event.is_trouble();
     rings[index].run.get_or_insert_with(|| (entry.clone(), 0)).1 += 1;
     if rings[index].unsaved.len() > UNSAVED_BYTES && rings.iter().all(|it| it.failure.is_none()) {
         save(rings);
@@ -97,7 +100,14 @@ impl Ring {
             lost: None,
             run: None,
             length: None,
+            has_new_trouble: false,
         }
+    }
+
+    /// Its file, if a trouble has been written there since the last call.
+    pub fn take_unflushed(&mut self) -> Option<PathBuf> {
+        let [_, newer] = self.files.as_ref().filter(|_| self.unsaved.is_empty())?;
+        std::mem::take(&mut self.has_new_trouble).then(|| newer.clone())
     }
 
     pub fn failure(&self) -> Option<String> {

@@ -67,6 +67,9 @@ pub struct Copied {
     pub mark: u64,
     /// The lengths of the last hours' files.
     pub hours: Vec<(i64, u64)>,
+    /// The checksum of the last frame in each of those. Version 0.5.0 goes by the lengths alone.
+    #[serde(default)]
+    pub last_frames: Vec<(i64, u32)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use super::Store;
 use super::files::{self, Files};
 use super::ledger::{Neighbour, SAME_CLOCK_S, UNCOPIED_S};
 use super::minutes::{hour_of, start_of};
-use super::record::records;
+use super::record::{frame_ends, records};
 use super::share::Share;
 
 /// What a member sends for a copy of its records. The second that its clock shows follows.
@@ -25,7 +25,7 @@ enum Addition {
     Nothing,
     /// The copy was not named, or is of other records.
     Mark(u64),
-    /// What follows in the first hour's file that is longer than its copy.
+    /// What follows in the first hour's file that has more than its copy.
     Hour(i64, Vec<u8>),
     /// The copy has all that is in those files, and these are the frames that are not.
     Open(Vec<u8>),
@@ -59,6 +59,20 @@ impl Files {
     /// The minute of the member's last record, if it said then that it was leaving.
     fn left(&self) -> std::path::PathBuf {
         self.0.join("left")
+    }
+
+    fn mark_in_file(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(fs::read(self.0.join("mark")).ok()?.try_into().ok()?))
+    }
+
+    /// The records' own word comes first, as it has a checksum and cannot be lost without them.
+    pub(super) fn stored_mark(&self) -> Option<u64> {
+        let hours = self.hours().unwrap_or_default();
+        let mut latest =
+            [self.open()].into_iter().chain(hours.iter().rev().take(2).map(|&it| self.minutes(it)));
+        latest
+            .find_map(|file| records(&files::read(&file).ok()?).find_map(|it| it.mark))
+            .or_else(|| self.mark_in_file())
     }
 
     /// The most seconds by which the member's clock has differed from the gateway's, if that was enough to matter.
@@ -105,17 +119,17 @@ impl Files {
 
 /// The member's part.
 impl Store {
-    /// It is drawn once the records have any figures, and stored as soon as the disk allows.
+    /// It is drawn once the records have any figures. All later records carry it, and version 0.5.0 finds it in a file.
     pub(super) fn mark(&self, has_figures: bool) -> Option<u64> {
-        let file = self.files.as_ref().map(|files| (files, files.0.join("mark")));
-        let read = |file| Some(u64::from_le_bytes(fs::read(file).ok()?.try_into().ok()?));
-        let stored = file.as_ref().and_then(|it| read(&it.1));
-        let is_needed = has_figures || self.recent.lock().has_had_figures;
-        let mark =
-            self.mark.get().copied().or(stored).or_else(|| getrandom::u64().ok().filter(|_| is_needed))?;
-        let mark = *self.mark.get_or_init(|| mark);
-        if let Some((files, file)) = file.filter(|_| stored != Some(mark)) {
-            _ = files.replace(&file, &mark.to_le_bytes());
+        self.recover();
+        let mut recent = self.recent.lock();
+        if recent.mark.is_none() && (has_figures || recent.has_had_figures) {
+            recent.mark = getrandom::u64().ok();
+        }
+        let mark = recent.mark?;
+        drop(recent);
+        if let Some(files) = self.files.as_ref().filter(|it| it.mark_in_file() != Some(mark)) {
+            _ = files.replace(&files.0.join("mark"), &mark.to_le_bytes());
         }
         Some(mark)
     }
@@ -123,22 +137,32 @@ impl Store {
     pub(super) fn addition(&self, copied: Option<&Copied>) -> io::Result<Vec<u8>> {
         let addition = match (self.mark(false), copied) {
             (None, _) => Addition::Nothing,
-            (Some(mark), Some(copied)) if copied.mark == mark => self.beyond(&copied.hours)?,
+            (Some(mark), Some(copied)) if copied.mark == mark => self.beyond(copied)?,
             (Some(mark), _) => Addition::Mark(mark),
         };
         let second = self.recent.lock().time.as_second();
         Ok(postcard::to_stdvec(&(addition, second)).expect("these are plain fields"))
     }
 
-    fn beyond(&self, copied: &[(i64, u64)]) -> io::Result<Addition> {
+    fn beyond(&self, copied: &Copied) -> io::Result<Addition> {
         // Memory is read first, since a record leaves it only once it is in a file.
         let recent = self.recent.lock().clone();
         let Some(files) = &self.files else { return Ok(Addition::Open(recent.unfiled_frames())) };
-        for &hour in files.hours()?.range(copied.first().map_or(i64::MIN, |it| it.0)..) {
-            let had = copied.iter().find(|it| it.0 == hour).map_or(0, |it| it.1);
-            if files::length(&files.minutes(hour))? > had {
-                let bytes = files::read(&files.minutes(hour))?;
-                return Ok(Addition::Hour(hour, bytes.get(had as usize..).unwrap_or_default().into()));
+        for &hour in files.hours()?.range(copied.hours.first().map_or(i64::MIN, |it| it.0)..) {
+            let bytes = files::read(&files.minutes(hour))?;
+            let rest = match copied.last_frames.iter().find(|it| it.0 == hour) {
+                // A power cut may have taken that frame from this file, and the copy then gets all of it again.
+                Some((_, last)) => {
+                    frame_ends(&bytes).filter(|it| it.0 == *last).last().map_or(&bytes[..], |it| it.1)
+                }
+                None if copied.last_frames.is_empty() => {
+                    let had = copied.hours.iter().find(|it| it.0 == hour).map_or(0, |it| it.1);
+                    bytes.get(had as usize..).unwrap_or_default()
+                }
+                None => &bytes,
+            };
+            if frame_ends(rest).next().is_some() {
+                return Ok(Addition::Hour(hour, rest.into()));
             }
         }
         Ok(Addition::Open(recent.unfiled_frames()))
@@ -200,7 +224,10 @@ impl Store {
             let hours = &hours[hours.len().saturating_sub(2)..];
             let length = |&hour: &i64| Ok((hour, files::length(&copy.minutes(hour))?));
             let lengths = hours.iter().map(length).collect::<io::Result<_>>().map_err(words)?;
-            match ask(Some(Copied { mark, hours: lengths }))? {
+            let last_frame =
+                |&hour: &i64| Some((hour, frame_ends(&files::read(&copy.minutes(hour)).ok()?).last()?.0));
+            let last_frames = hours.iter().filter_map(last_frame).collect();
+            match ask(Some(Copied { mark, hours: lengths, last_frames }))? {
                 Addition::Hour(hour, bytes) => {
                     copy.append(hour, &bytes).map_err(words)?;
                     let over =

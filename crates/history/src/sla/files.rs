@@ -7,8 +7,8 @@
 //! | `open` | the minutes that are still under way, in case of a crash |
 //! | `mark`, `members/` | the number that these records are known by, and [copies](super::copies) of others' |
 //!
-//! The node's own files are not synced, since a stopping daemon would wait for that. What a power cut takes shows as
-//! lacking. The copy of a member that leaves is synced, since nobody else has it afterwards.
+//! No write here waits for the disk. A finished minute with traffic is flushed just afterwards, and whatever else a power
+//! cut takes shows as lacking. The copy of a member that leaves is synced, since nobody else has it afterwards.
 
 use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};

@@ -23,7 +23,7 @@ mod totals;
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, Once, OnceLock};
+use std::sync::{Arc, Once};
 
 use jiff::Timestamp;
 use neap_api::control::sla::{Series, split_row_name};
@@ -52,6 +52,8 @@ struct Written {
     pruned: Option<i64>,
     /// The hours that may need a new summary.
     changed: BTreeSet<i64>,
+    /// The files that minutes with traffic have moved to from `open`.
+    unflushed: BTreeSet<PathBuf>,
 }
 
 pub struct Store {
@@ -60,15 +62,14 @@ pub struct Store {
     series: Mutex<AllSeries>,
     files: Option<Files>,
     recovered: Once,
-    mark: OnceLock<u64>,
     written: Mutex<Written>,
 }
 
 impl Store {
     /// Without a directory, the latest figures stay in memory.
     pub fn new(dir: Option<PathBuf>) -> Self {
-        let (recent, series, mark, written) = Default::default();
-        Self { recent, series, files: dir.map(Files), recovered: Once::new(), mark, written }
+        let (recent, series, written) = Default::default();
+        Self { recent, series, files: dir.map(Files), recovered: Once::new(), written }
     }
 
     /// It never waits for the disk.
@@ -90,7 +91,10 @@ impl Store {
         self.recovered.call_once(|| {
             let bytes = self.files.as_ref().and_then(|it| files::read(&it.open()).ok()).unwrap_or_default();
             let frames = records(&bytes).map(|it| (it.minute, it.frame().into())).collect();
-            self.recent.lock().closed(frames);
+            let mark = self.files.as_ref().and_then(|it| it.stored_mark());
+            let mut recent = self.recent.lock();
+            recent.closed(frames);
+            recent.mark = mark;
         });
     }
 
@@ -102,15 +106,13 @@ impl Store {
             return;
         }
         written.time = time;
-        let closing = self.recent.lock().close();
+        let (mark, closing) = (self.mark(false), self.recent.lock().close());
         let frames = closing
             .into_iter()
-            .map(|it| (it.minute, Arc::unwrap_or_clone(it).bounded_frame().into()))
+            .map(|it| (it.minute, Arc::unwrap_or_clone(it).bounded_frame(mark).into()))
             .collect();
         self.recent.lock().closed(frames);
         let Some(files) = &self.files else { return };
-        // The next run must know these records by the same mark, even if it has no traffic itself.
-        self.mark(false);
         // Old files go first, since that may be what a full disk needs.
         let tidied = if ends { Ok(()) } else { written.tidy(files) };
         let failure = self
@@ -122,6 +124,11 @@ impl Store {
         if let (None, Some(failure)) = (earlier, failure) {
             tracing::warn!("cannot save the figures for `neap sla`: {failure}");
         }
+    }
+
+    /// The files that hold the only copy of some minutes, and that the disk may not have yet.
+    pub fn take_unflushed(&self) -> BTreeSet<PathBuf> {
+        std::mem::take(&mut self.written.lock().unflushed)
     }
 
     fn write(&self, files: &Files, written: &mut Written, ends: bool) -> io::Result<()> {
@@ -137,6 +144,8 @@ impl Store {
             } else {
                 self.recent.lock().drop_frame(kept);
                 written.changed.insert(hour);
+                let has_traffic = records(&frame).any(|it| it.totals.rows > 0);
+                written.unflushed.extend(has_traffic.then(|| files.minutes(hour)));
             }
         }
         let mut recent = self.recent.lock().clone();
@@ -145,7 +154,7 @@ impl Store {
         let open = recent.open.into_values().filter(|it| ends || !it.totals.sites.is_empty());
         files.replace(
             &files.open(),
-            &Vec::from_iter(open.flat_map(|it| Arc::unwrap_or_clone(it).bounded_frame())),
+            &Vec::from_iter(open.flat_map(|it| Arc::unwrap_or_clone(it).bounded_frame(recent.mark))),
         )?;
         failure.map_or(Ok(()), |(_, error)| Err(error))
     }

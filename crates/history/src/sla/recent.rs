@@ -66,6 +66,8 @@ pub(super) struct Recent {
     last_id: Option<u64>,
     pub failure: Option<String>,
     pub has_had_figures: bool,
+    /// The number that the records are [known by](super::copies).
+    pub mark: Option<u64>,
 }
 
 impl Recent {
@@ -153,7 +155,7 @@ impl Recent {
     pub fn unfiled_frames(mut self) -> Vec<u8> {
         self.give_up(true);
         let open = self.closing.into_iter().chain(self.open.into_values());
-        let frames = open.flat_map(|it| Arc::unwrap_or_clone(it).bounded_frame());
+        let frames = open.flat_map(|it| Arc::unwrap_or_clone(it).bounded_frame(self.mark));
         self.unsaved.iter().flat_map(|it| it.1.iter().copied()).chain(frames).collect()
     }
 

@@ -3,7 +3,8 @@
 //! A file is a row of frames. Each has [`MAGIC`], the length and the CRC-32 of its body, and the body, which is a
 //! [`Record`] in postcard's encoding, deflated. Lists of its rows' possible gaps and busiest minutes, and of its
 //! sites' forbidden packets, may follow it, and then a byte which says that the rows are by tenant. After that come
-//! the node's sites, its clock's reading, its ledger, and the seconds in which packets for each site were lost.
+//! the node's sites, its clock's reading, its ledger, the seconds in which packets for each site were lost, and
+//! its mark.
 //! A reader skips whatever is no sound frame, so a torn write or a later version's frame costs only its own minute.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +43,9 @@ pub(super) struct Record {
     /// The last [reading](super::clocks) in the minute.
     #[serde(skip)]
     pub clock: Option<u32>,
+    /// The number that all the node's records are [known by](super::copies), once they have one.
+    #[serde(skip)]
+    pub mark: Option<u64>,
 }
 
 impl Record {
@@ -50,14 +54,15 @@ impl Record {
         let lists: (Vec<_>, Vec<_>) = rows.map(|it| (it.possible_gap_ms, it.busiest_minute)).unzip();
         let forbidden = Vec::from_iter(self.totals.sites.values().map(|it| it.forbidden));
         let lossy = Vec::from_iter(self.totals.sites.values().map(|it| it.lossy_seconds));
-        let origin = (&self.totals.from_sites, self.clock, &self.totals.ledger, lossy);
+        let origin = (&self.totals.from_sites, self.clock, &self.totals.ledger, lossy, self.mark);
         let body = deflated(&(self, lists, forbidden, true, origin));
         [&MAGIC[..], &(body.len() as u32).to_le_bytes(), &crc32fast::hash(&body).to_le_bytes(), &body]
             .concat()
     }
 
     /// A frame of at most [`MOST_BYTES`], with as many rows as fit.
-    pub fn bounded_frame(mut self) -> Vec<u8> {
+    pub fn bounded_frame(mut self, mark: Option<u64>) -> Vec<u8> {
+        self.mark = mark;
         if self.totals.rows > MOST_ROWS {
             self.totals.shrink(MOST_ROWS, self.minute);
         }
@@ -80,12 +85,26 @@ fn deflated(value: &impl Serialize) -> Vec<u8> {
     compress_to_vec(&postcard::to_stdvec(value).expect("a record has only plain fields"), 3)
 }
 
-/// The record at the start of `bytes`, and what follows it.
-pub(super) fn parse(bytes: &[u8]) -> Option<(Record, &[u8])> {
+/// The checksum and the body of the sound frame at the start of `bytes`, and what follows it.
+fn split_frame(bytes: &[u8]) -> Option<(u32, &[u8], &[u8])> {
     let (&length, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
     let (&checksum, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(length) as usize)?;
-    let body = Some(body).filter(|it| crc32fast::hash(it) == u32::from_le_bytes(checksum))?;
+    Some((u32::from_le_bytes(checksum), body, rest)).filter(|it| crc32fast::hash(body) == it.0)
+}
+
+/// The checksum of each sound frame, with all that follows that frame.
+pub(super) fn frame_ends(mut bytes: &[u8]) -> impl Iterator<Item = (u32, &[u8])> {
+    std::iter::from_fn(move || {
+        let (checksum, _, rest) = (0..bytes.len()).find_map(|start| split_frame(&bytes[start..]))?;
+        bytes = rest;
+        Some((checksum, rest))
+    })
+}
+
+/// The record at the start of `bytes`, and what follows it.
+pub(super) fn parse(bytes: &[u8]) -> Option<(Record, &[u8])> {
+    let (_, body, rest) = split_frame(bytes)?;
     let body = decompress_to_vec_with_limit(body, MOST_INFLATED).ok()?;
     let (mut record, mut lists) = postcard::take_from_bytes::<Record>(&body).ok()?;
     // Version 0.4.0, whose frames end here, did not count the packets that a restart left without a report.
@@ -106,8 +125,8 @@ pub(super) fn parse(bytes: &[u8]) -> Option<(Record, &[u8])> {
     record.totals.sites.values_mut().zip(forbidden).for_each(|(site, packets)| site.forbidden = packets);
     let origin = by_tenant.get(1..).and_then(|it| postcard::from_bytes(it).ok());
     let lossy: Vec<u64>;
-    (record.totals.from_sites, record.clock, record.totals.ledger, lossy) =
-        origin.unwrap_or_else(|| ([String::new()].into(), None, Ledger::default(), Vec::new()));
+    (record.totals.from_sites, record.clock, record.totals.ledger, lossy, record.mark) =
+        origin.unwrap_or_else(|| ([String::new()].into(), None, Ledger::default(), Vec::new(), None));
     let lossy = lossy.into_iter().chain(std::iter::repeat(u64::MAX));
     record.totals.sites.values_mut().zip(lossy).for_each(|(site, seconds)| site.lossy_seconds = seconds);
     if by_tenant.is_empty() {

@@ -447,3 +447,44 @@ fn records_that_name_no_site_stay_with_the_first_one_that_later_records_name() {
     let query = Query { since: Some(at(10)), until: Some(at(20)), ..Query::default() };
     assert!(store.share("ams", &query).unwrap().by_site.keys().eq(["fra"]));
 }
+
+#[test]
+fn records_keep_their_mark_whatever_becomes_of_its_file() {
+    for damaged in [&[][..], &[7; 8]] {
+        let dir = tempfile::tempdir().unwrap();
+        let store = open(dir.path());
+        run(&store, 0..3);
+        fs::write(dir.path().join("sla/mark"), damaged).unwrap();
+        assert_eq!(open(dir.path()).mark(true), store.mark(false));
+    }
+}
+
+#[test]
+fn a_copy_gets_all_later_minutes_of_a_member_that_has_lost_some() {
+    let dirs = [(); 2].map(|_| tempfile::tempdir().unwrap());
+    let [gateway, member] = dirs.each_ref().map(|it| open(it.path()));
+    let file = member.files.as_ref().unwrap().minutes(HOUR);
+    run(&member, 0..3);
+    let on_the_disk = fs::read(&file).unwrap();
+    run(&member, 3..5);
+    copy(&gateway, &member, false);
+    fs::write(&file, on_the_disk).unwrap();
+    let member = open(dirs[1].path());
+    for minute in 5..10 {
+        run(&member, minute..minute + 1);
+        copy(&gateway, &member, minute == 9);
+    }
+    run(&gateway, 10..20);
+    assert_eq!(in_copies(&gateway, 0..20), (1000, false));
+}
+
+#[test]
+fn a_finished_minute_is_flushed_if_it_had_traffic() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    store.note(update(0, []));
+    store.save(false);
+    assert_eq!(store.take_unflushed(), [].into());
+    run(&store, 1..2);
+    assert_eq!(store.take_unflushed(), [store.files.as_ref().unwrap().minutes(HOUR)].into());
+}
