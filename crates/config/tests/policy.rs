@@ -612,3 +612,29 @@ fn a_daemon_that_starts_sealed_has_a_lower_mtu_if_any_node_has_interfaces_and_ke
     assert_eq!(mtu("", true), [1350, 1320, 1320]);
     assert_eq!(mtu("mtu = 1350", true), [1350; 3]);
 }
+
+#[test]
+fn a_policy_that_is_copied_back_after_a_fresh_start_renumbers_no_node() {
+    let desk = Desk::new();
+    let nodes = |names: &[&str]| {
+        let nodes = String::from_iter(names.iter().map(|name| format!("[[node]]\nname = '{name}'\n")));
+        let tunnel = "[[tunnel]]\na = 'a'\nb = 'c'\ninterface = 'wg0'";
+        format!("networks = ['10.126.0.0/16']\n[policy]\nkey = 'a'\n{nodes}{tunnel}")
+    };
+    desk.write(&nodes(&["a", "c"]).replace("name = 'c'", "name = 'c'\nid = 3")).unwrap();
+    let in_force = fs::read(desk.path("out/fleet.policy")).unwrap();
+    let start_afresh = || {
+        fs::remove_file(desk.path("fleet.toml.ids")).unwrap();
+        fs::remove_dir_all(desk.path("out")).unwrap();
+        fs::create_dir(desk.path("out")).unwrap();
+    };
+    start_afresh();
+    desk.write(&nodes(&["a", "c"])).unwrap();
+    fs::write(desk.path("out/fleet.policy"), &in_force).unwrap();
+    let error = desk.write(&nodes(&["a", "c"])).err().unwrap();
+    assert!(error.contains("the id 3") && error.contains("out of date"), "{error}");
+    start_afresh();
+    fs::write(desk.path("out/fleet.policy"), &in_force).unwrap();
+    desk.write(&nodes(&["a", "c"])).unwrap();
+    assert_eq!(desk.config("c").id.0, 3);
+}

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
 use std::path::Path;
 
+use neap_core::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::doors::Doors;
@@ -105,8 +106,11 @@ impl Ids {
         for (id, name) in members.chain(&policy.revoked_ids).filter(|it| !it.1.is_empty()) {
             if let Some(id) = NonZeroU16::new(id.0)
                 && *self.ids.entry(name.clone()).or_insert(id) != id
+                && self.former.entry(name.clone()).or_default().insert(id)
+                && policy.nodes.contains_key(&NodeId(id.get()))
             {
-                self.former.entry(name.clone()).or_default().insert(id);
+                // This file never gave the id that the policy has, so the configurations that it made are no witness.
+                self.seen.insert(name.clone(), id.get());
             }
         }
     }
