@@ -18,6 +18,8 @@
 ## The test
 `range_laws.rs` draws a host's routes, ranges and table, and plays each host twice, with its ranges and without. It sends real packets while the daemon runs, with only the seal left, and after a boot. What leaves must differ by exactly what a slow model of the rule stops.
 
+On further seeds it found a lock-out that the first fix had left. A gateway had a LAN in its summary, and a wider route to its default gateway. That route counted as one to the whole summary, but the seal does not take it for a way there. Such a route now counts only while the host has had no direct way to any part.
+
 Its model was wrong at first: with a table of the operator's, the seal lets a wider route in the main table pass, since deleting the rule is how such a host goes back to another daemon. That is so with or without ranges.
 
 ## What is left

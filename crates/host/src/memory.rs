@@ -17,6 +17,8 @@ pub struct Memory {
     pub covered: BTreeMap<IpNet, u8>,
     /// The host's LANs, which the guards of a boot must not hide.
     pub lans: BTreeSet<IpNet>,
+    /// Its routes inside the ranges, which they must not hide either.
+    pub routes_in_ranges: BTreeSet<IpNet>,
     /// The networks that the host has had a route to.
     pub once_routed: Vec<IpNet>,
     /// The destinations for which the host's rules have looked in a `table` of the operator's.

@@ -119,10 +119,14 @@ impl Ways {
             };
         let is_direct = found.on_dead_interface || found.has_full_table;
         let ways = routes().map(rank).chain(is_direct.then_some(Way::Direct));
-        if let Some(best) = ways.chain(self.best.get(&network).copied()).max() {
-            self.best.insert(network, best);
+        let best = ways.chain(self.best.get(&network).copied()).max();
+        if best.is_some_and(|best| self.best.insert(network, best) != Some(best)) {
+            self.routed_whole.remove(&network);
         }
-        if routes().any(|route| route.prefix.contains(&network)) {
+        // Beside a direct way to a part, a wider route by a router may be only the default gateway's way to the rest.
+        let is_way_to_all =
+            |it: &Route| !is_wider(it, network) || it.is_connected() || best == Some(Way::Upstream);
+        if routes().any(|route| route.prefix.contains(&network) && is_way_to_all(route)) {
             self.routed_whole.insert(network);
         }
         if routes().any(|route| route.table == LOCAL_TABLE) {

@@ -15,7 +15,7 @@ use crate::{World, together};
 
 const SPACE: &str = "10.64.0.0/16";
 const STAGES: [&str; 3] = ["running", "with only its seal", "after a boot"];
-const HOSTS: u64 = 8;
+const HOSTS: u64 = 12;
 
 #[derive(Debug)]
 struct Host {
@@ -25,6 +25,7 @@ struct Host {
     own: IpNet,
     heard: IpNet,
     listed: IpNet,
+    protected: IpNet,
     /// Each leads to the default gateway, or to a router beside that.
     routes: Vec<(IpNet, &'static str)>,
 }
@@ -33,31 +34,35 @@ impl Host {
     fn draw(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let around = |network: IpNet, length| IpNet::new_assert(network.addr(), length).trunc();
-        // Each of the three has a quarter of the space to lie in.
-        let [own, heard, listed] = [0, 64, 128].map(|first: u8| {
+        // Each has a quarter of the space to lie in.
+        let [own, heard, listed, protected] = [0, 64, 128, 192].map(|first: u8| {
             let address = IpAddr::from([10, 64, first + random.random_range(0..64), 0]);
             around(address.into(), random.random_range(19..=21))
         });
         let mut ranges =
-            BTreeSet::from_iter([own, heard, listed].into_iter().filter(|_| random.random_bool(0.4)));
+            BTreeSet::from_iter([own, heard, listed].into_iter().filter(|_| random.random_bool(0.5)));
         ranges.extend(
             (ranges.is_empty() || random.random_bool(0.7)).then(|| around(own, random.random_range(15..=16))),
         );
         let mut routes = Vec::new();
-        for (network, lengths) in [(own, 14..=22), (own, 22..=22), (heard, 17..=19), (listed, 17..=19)] {
+        let lengths =
+            [(own, 14..=22), (own, 22..=22), (heard, 17..=19), (listed, 17..=19), (protected, 18..=19)];
+        for (network, lengths) in lengths {
             let (route, router) = (around(network, random.random_range(lengths)), random.random_range(0..2));
             routes.extend(random.random_bool(0.7).then_some((route, ["192.0.2.2", "192.0.2.7"][router])));
         }
-        Self { has_own_table: seed % 3 == 2, ranges, own, heard, listed, routes }
+        Self { has_own_table: seed % 2 == 1, ranges, own, heard, listed, protected, routes }
     }
 
-    /// A range stops what lies in it, but for this node's own network and the host's routes that are at least as long.
+    /// A range stops what lies in it, but for this node's own network, what it protects, and the host's routes that are at least as long.
     /// The seal alone lets any route of a host with its own table pass, as that host may go back to another daemon's.
     fn is_stopped(&self, stage: &str, address: IpAddr) -> bool {
         let closest = self.ranges.iter().filter(|it| it.contains(&address)).max_by_key(|it| it.prefix_len());
         let wins = |route, range: IpNet| range.contains(&route) || self.has_own_table && stage == STAGES[1];
         let has_route = |range| self.routes.iter().any(|it| it.0.contains(&address) && wins(it.0, range));
-        closest.is_some_and(|&range| !self.own.contains(&address) && !has_route(range))
+        closest.is_some_and(|&range| {
+            ![self.own, self.protected].iter().any(|it| it.contains(&address)) && !has_route(range)
+        })
     }
 
     fn write_fleet(&self, world: &World, ranges: &BTreeSet<IpNet>) {
@@ -69,7 +74,10 @@ impl Host {
         );
         let table = if self.has_own_table { 78 } else { 254 };
         let keys = [
-            format!("table = {table}\nconfig.announce = ['{}']", self.own),
+            format!(
+                "table = {table}\nconfig.announce = ['{}']\nconfig.protect = ['{}']",
+                self.own, self.protected
+            ),
             format!("announce_via_default = ['{}']", self.heard),
             format!("announce = ['{}']", self.listed),
         ];

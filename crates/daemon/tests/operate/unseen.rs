@@ -62,7 +62,8 @@ fn a_packet_for_the_hosts_own_address_leaves_for_a_balanced_server_and_not_by_pr
     let world = gateways(2, "");
     let wire = Wire::tap(&world, 1);
     sh(&wire.far_end, "ip address add 10.9.0.1 dev world");
-    world.neap(1, "reload");
+    // Its guard hides the default route from the socket, so the kernel takes the address for a neighbour's.
+    world.amend(1, "ranges = ['10.9.0.0/16']");
     let socket = bound_to(&world, "uplink");
     assert_eq!(
         wire.carries_from(&world, &["10.9.0.1"], |to| _ = socket.send_to(b"secret", (to, 9))),

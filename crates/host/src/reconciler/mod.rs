@@ -48,6 +48,8 @@ const LOOK_EVERY: Span = Span::millis(750);
 const TURNS_TO_SETTLE: usize = 4;
 /// Each takes rules, and the kernel tries those in turn: see [`Reconciler::review_bypass`].
 const MAX_CALLING_NETWORKS: usize = 32;
+/// The state file has room for so many of the host's routes. A host with more has a routing daemon, which starts late too.
+const MAX_EXPECTED_ROUTES: usize = 4096;
 
 /// What must be worked out again, though no timer says so.
 #[derive(Default)]
@@ -652,6 +654,8 @@ impl Reconciler {
             memory.rule_priorities = self.steering.rules.to_await();
             memory.returning.clone_from(&self.routes.returning);
             memory.own_ways.clone_from(&self.seal.ways);
+            memory.routes_in_ranges =
+                self.routes.declared().routes.iter().copied().take(MAX_EXPECTED_ROUTES).collect();
             memory.covered.clone_from(&self.surroundings.covered);
             memory.in_use = if is_main { BTreeSet::new() } else { self.steering.rules.in_use(&self.config) };
             memory.once_routed.clone_from(&self.seal.once_routed);

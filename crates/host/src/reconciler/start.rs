@@ -109,7 +109,7 @@ impl Reconciler {
             return Ok(None);
         }
         it.recall_routes(now, &inheritance, &[])?;
-        it.routes.expect_hosts_routes(inheritance.memory.own_ways.routes.iter().map(|it| it.network));
+        it.routes.expect_hosts_routes(inheritance.memory.routes_in_ranges.iter().copied());
         // The host does not have its own addresses yet either.
         it.backing.inherit(now, it.config.addresses.iter().map(|it| it.addr().into()));
         let covered = inheritance.memory.covered.clone();
