@@ -157,6 +157,22 @@ fn a_drained_gateway_offers_bird_no_routes_while_its_network_has_another_gateway
 }
 
 #[test]
+fn other_routing_daemons_are_shown_only_what_a_node_serves() {
+    let _together = together();
+    let world = World::pair("table = 78", "announce_via_default = ['10.60.0.0/16', '10.60.1.0/24']");
+    let shown = |protocol| {
+        world.run(1, &format!("ip route show table 78 dev neap0 proto {protocol} root 10.60.0.0/16"))
+    };
+    world.until("both are shown", || shown("78").lines().count() == 2);
+    world.reload(2, &world.read(2, "toml").replace(", '10.60.1.0/24'", "")).unwrap();
+    world.until("the withdrawn one is hidden", || shown("kernel").starts_with("10.60.1.0/24"));
+    world.until("only the summary is shown", || shown("78").lines().count() == 1);
+    world.run(1, "ip link set to2 down");
+    world.until("the lost one is hidden before it is refused", || shown("kernel").contains("10.60.0.0/16"));
+    world.until("nothing is shown", || shown("78").is_empty());
+}
+
+#[test]
 #[ignore = "needs BIRD 2"]
 fn bird_learns_routes_as_the_manual_says() {
     let _together = together();

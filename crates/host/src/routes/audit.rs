@@ -10,7 +10,7 @@ use neap_core::Time;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage};
 
-use super::message::{Kind, listings, recognise, whole};
+use super::message::{Kind, is_shown_wrongly, listings, recognise, whole};
 use super::{Routes, Want, block_around, networks_of, source};
 use crate::intent::Inheritance;
 use crate::netlink::Netlink;
@@ -57,6 +57,7 @@ impl Routes {
     fn is_current(&self, prefix: IpNet, route: &RouteMessage) -> bool {
         source_of(route) == self.source(prefix)
             && route.attributes.contains(&RouteAttribute::Oif(self.device))
+            && !is_shown_wrongly(route)
     }
 
     /// Puts back what someone has removed. Unlike an audit, that does not add to a backlog.

@@ -24,7 +24,8 @@ pub enum Kind {
     /// The number says by how many bits the route is longer than the prefix that it is a piece of. It is part of the
     /// metric, so the next run knows that prefix from the kernel alone.
     Guard(u8),
-    /// A route into the device for a lost prefix that one around it serves. The next run need not wait for its node.
+    /// A route into the device for a lost prefix that one around it serves. The next run need not wait for its node. In a
+    /// table of the operator's, it is for any lost prefix, and other routing daemons do not learn it either.
     Borrowed(u8),
     /// A route into the device that other routing daemons do not learn, as it has the kernel's own protocol number. Its
     /// metric differs too, so that the usual route is deleted and not replaced, which those daemons notice at once.
@@ -65,7 +66,12 @@ pub fn request(
             route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC - u32::from(depth))
         }
         Kind::Borrowed(depth) => {
-            route_to(table, prefix, RouteType::Unicast, BORROWED_METRIC + u32::from(depth))
+            let mut route = route_to(table, prefix, RouteType::Unicast, BORROWED_METRIC + u32::from(depth));
+            if is_operators(table) {
+                // A deletion names no protocol, as version 0.5.0 gave these routes Neap's own.
+                route.header.protocol = if add { RouteProtocol::Kernel } else { RouteProtocol::Unspec };
+            }
+            route
         }
         Kind::Unlearned(depth) => {
             let mut route = route_to(table, prefix, RouteType::Unicast, UNLEARNED_METRIC + u32::from(depth));
@@ -83,6 +89,15 @@ pub fn request(
     if add { Message::NewRoute(route) } else { Message::DelRoute(route) }
 }
 
+fn is_operators(table: u32) -> bool {
+    ![MAIN_TABLE, tables::EXIT].contains(&table)
+}
+
+/// Whether other routing daemons learn the route, though it is of a kind that they must not.
+pub fn is_shown_wrongly(route: &RouteMessage) -> bool {
+    matches!(recognise(route), Some((table, (_, Kind::Borrowed(_)))) if is_operators(table) && !is_unlearned(route))
+}
+
 /// Between them they have all of these routes.
 pub fn listings(device: u32) -> [Listing; 2] {
     [Listing::OURS, Listing::of_kernel_on(device)]
@@ -96,10 +111,13 @@ pub fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {
     let (table, prefix) = place(route)?;
     let metric = metric(route)?;
     let depth = |bits: Option<u32>| u8::try_from(bits?).ok().filter(|&bits| bits <= prefix.prefix_len());
+    let is_kernels = route.header.protocol == RouteProtocol::Kernel;
     let kind = match depth(GUARD_METRIC.checked_sub(metric)) {
-        _ if route.header.protocol == RouteProtocol::Kernel => {
-            Kind::Unlearned(depth(metric.checked_sub(UNLEARNED_METRIC).filter(|_| table != MAIN_TABLE))?)
+        _ if is_kernels && table == MAIN_TABLE => return None,
+        _ if is_kernels && metric < BORROWED_METRIC => {
+            Kind::Unlearned(depth(metric.checked_sub(UNLEARNED_METRIC))?)
         }
+        _ if is_kernels => Kind::Borrowed(depth(Some(metric - BORROWED_METRIC))?),
         Some(0) if table == tables::EXIT && !is_default(prefix) => Kind::Sieve,
         Some(depth) => Kind::Guard(depth),
         None if metric >= BORROWED_METRIC => Kind::Borrowed(depth(Some(metric - BORROWED_METRIC))?),

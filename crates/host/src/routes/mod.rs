@@ -631,6 +631,21 @@ impl Routes {
         }
     }
 
+    /// Whether a route into the device for this part of the prefix is to be [`Kind::Borrowed`]. Other routing daemons are
+    /// shown only what a node serves. What they have been shown stays while its node is awaited, so that a short repair
+    /// does not reach them.
+    fn is_lost(&self, whole: IpNet, part: IpNet) -> bool {
+        let is_shown = || self.kinds(part).any(|it| matches!(it, Kind::Device(_)));
+        match self.wanted.get(&whole) {
+            None | Some(Want::Routed) => false,
+            Some(Want::Lingering(_)) if self.table == MAIN_TABLE || self.is_unlearned => false,
+            Some(Want::Lingering(_)) => !(self.awaited.contains_key(&whole) && is_shown()),
+            Some(Want::Guarded(_) | Want::Suspended) => {
+                !self.blocks.contains(&whole) && !self.draws_all(whole)
+            }
+        }
+    }
+
     /// As [`outwards`], but it skips most prefixes that are not wanted or served. An IPv6 address has 128 around it, and
     /// a daemon that starts looks around every prefix that it has saved. A prefix sorts before all that lie inside it.
     fn known_outwards(&self, prefix: IpNet) -> impl Iterator<Item = IpNet> {
@@ -681,9 +696,7 @@ impl Routes {
             }
             let whole = self.whole_of(carrier);
             let depth = carrier.prefix_len() - whole.prefix_len();
-            let is_lost = matches!(self.wanted.get(&whole), Some(Want::Guarded(_) | Want::Suspended))
-                && !self.blocks.contains(&whole)
-                && !self.draws_all(whole);
+            let is_lost = self.is_lost(whole, carrier);
             // Routes are added before others go. A guard that came first would hide the block's route for a moment.
             let wanted = [
                 routed.then_some(match (self.is_unlearned, is_lost) {
