@@ -83,7 +83,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         inbox.clone(),
         store.clone(),
         &state,
-        LastRun { prefixes, empty_device },
+        LastRun { was_kept: inheritance.is_some(), prefixes, empty_device },
     )?;
     // Only now does the host have the node's own addresses.
     let metrics = metrics_listener(config.metrics)?;

@@ -46,6 +46,8 @@ pub struct Peers {
 /// What an earlier run saved.
 #[derive(Default)]
 pub struct Inheritance {
+    /// A keeper has held the TUN device since, so the last run's routes have worked all along.
+    pub was_kept: bool,
     pub memory: Memory,
     /// The overlay's prefixes.
     pub guards: Vec<IpNet>,

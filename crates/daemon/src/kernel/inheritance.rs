@@ -32,6 +32,7 @@ pub fn inheritance(state: &State, config: &Config) -> Inheritance {
     };
     let listed = config.listed_prefixes().chain(revoked).filter(|&it| filter.may_guard(it));
     Inheritance {
+        was_kept: false,
         memory: state.host.memory.clone(),
         guards: state.host.guards.clone(),
         claimed: announced.chain(listed).collect(),

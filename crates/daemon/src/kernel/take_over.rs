@@ -9,6 +9,8 @@ use neap_host::{Facts, Inheritance, Reconciler};
 
 /// What the keeper had of the last run.
 pub struct LastRun<F> {
+    /// See [`Inheritance::was_kept`].
+    pub was_kept: bool,
     /// See [`neap_node::handed_over_prefixes`].
     pub prefixes: Option<Vec<(IpNet, bool)>>,
     /// If its device is replaced, this is called between the move of the routes and the device's deletion.
@@ -34,6 +36,7 @@ impl TakeOver {
         inheritance: Inheritance,
         last_run: LastRun<impl FnOnce()>,
     ) -> anyhow::Result<(Self, BTreeMap<IpNet, bool>, Facts)> {
+        let inheritance = Inheritance { was_kept: last_run.was_kept, ..inheritance };
         if let Some(prefixes) = last_run.prefixes
             && let Some(facts) = Reconciler::glance(config.clone(), device, &inheritance)?
         {

@@ -159,7 +159,15 @@ fn a_drained_gateway_offers_bird_no_routes_while_its_network_has_another_gateway
 #[test]
 fn other_routing_daemons_are_shown_only_what_a_node_serves() {
     let _together = together();
-    let world = World::pair("table = 78", "announce_via_default = ['10.60.0.0/16', '10.60.1.0/24']");
+    let mut world = World::pair("table = 78", "announce_via_default = ['10.60.0.0/16', '10.60.1.0/24']");
+    world.crash(1);
+    world.run(1, "ip rule add lookup 78");
+    world.way_once_dead(1, "10.60.0.1");
+    world.pause(2);
+    world.start(1);
+    world.until("it runs", || world.status(1).is_some());
+    assert_eq!(world.run(1, "ip route show table 78 dev neap0 proto 78"), "");
+    world.signal(2, nix::sys::signal::Signal::SIGCONT);
     let shown = |protocol| {
         world.run(1, &format!("ip route show table 78 dev neap0 proto {protocol} root 10.60.0.0/16"))
     };

@@ -7,6 +7,7 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use neap_config::MAIN_TABLE;
 use neap_core::Time;
+use neap_packet::AWAIT;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage};
 
@@ -148,6 +149,7 @@ impl Routes {
         let theirs = BTreeSet::from_iter(inheritance.claimed.iter().copied().filter(|it| !ours.contains(it)));
         let saved = inheritance.guards.iter().chain(&theirs);
         let saved: BTreeSet<_> = saved.map(|it| it.trunc()).filter(|it| !self.own.contains(it)).collect();
+        self.doubted_until = if inheritance.was_kept { Time(0) } else { now + AWAIT };
         self.returning.clone_from(&inheritance.memory.returning);
         for &prefix in &saved {
             // Routes for a block that was not saved itself stand for its members.

@@ -95,6 +95,8 @@ pub struct Routes {
     /// The prefixes that have only just become unreachable, and until when nothing else gets their packets.
     awaited: BTreeMap<IpNet, Time>,
     next_release: Time,
+    /// Those that are awaited no longer than this have only the word of a run that is long over.
+    doubted_until: Time,
     /// The host's filter, and the same with the peers' addresses.
     filters: (Filter, Filter),
     /// Those of the addresses that the host's own routes are known to lead to.
@@ -639,7 +641,9 @@ impl Routes {
         match self.wanted.get(&whole) {
             None | Some(Want::Routed) => false,
             Some(Want::Lingering(_)) if self.table == MAIN_TABLE || self.is_unlearned => false,
-            Some(Want::Lingering(_)) => !(self.awaited.contains_key(&whole) && is_shown()),
+            Some(Want::Lingering(_)) => {
+                !(self.awaited.get(&whole).is_some_and(|&until| until > self.doubted_until) && is_shown())
+            }
             Some(Want::Guarded(_) | Want::Suspended) => {
                 !self.blocks.contains(&whole) && !self.draws_all(whole)
             }
