@@ -105,6 +105,8 @@ pub struct Subnets {
     /// What is announced from `announce_table`, and what is there without a carrier.
     listed: BTreeSet<IpNet>,
     dead: BTreeSet<IpNet>,
+    /// Those of `listed` that are not the host's own addresses, so that it must forward their packets.
+    listed_beyond: BTreeSet<IpNet>,
     /// The parts of suspended networks for which the kernel still uses a route that has no carrier.
     pub stranded: BTreeSet<IpNet>,
     /// The parts of the announced networks that the host has a way to.
@@ -247,7 +249,7 @@ impl Subnets {
         // No notice tells of the end of such a table, so it is looked for at every chance.
         self.changed = !by_full_table.is_empty();
         self.review_announce(&routes, &by_full_table, interfaces);
-        self.review_table(&routes, config);
+        self.review_table(&routes, config, interfaces);
         self.find_stranded(&routes);
         Ok(())
     }
@@ -302,7 +304,7 @@ impl Subnets {
         }
     }
 
-    fn review_table(&mut self, routes: &[(Route, bool)], config: &Config) {
+    fn review_table(&mut self, routes: &[(Route, bool)], config: &Config, interfaces: &Interfaces) {
         let configured: BTreeSet<_> = config.record().prefixes.into_iter().collect();
         let room = MAX_PREFIXES - configured.len();
         let found = |is_alive: bool| {
@@ -316,6 +318,10 @@ impl Subnets {
         let before = std::mem::replace(&mut self.listed, ranked.into_iter().take(room).collect());
         self.dead = dead.difference(&live).copied().take(MAX_PREFIXES).collect();
         self.served.extend(&self.listed);
+        let by_loopback =
+            routes.iter().filter(|it| self.scope.lists(&it.0) && it.0.interface == Some(LOOPBACK));
+        let own = by_loopback.map(|it| it.0.prefix).chain(interfaces.local_addresses().map(IpNet::from));
+        self.listed_beyond = &self.listed - &own.collect();
 
         let Some(table) = config.announce_table else { return };
         let left_out = live.len() - self.listed.len();
@@ -351,8 +357,10 @@ impl Subnets {
     }
 
     pub fn wayless(&self, config: &Config) -> BTreeSet<IpNet> {
-        let is_dead_end = |it: &IpNet| !settings::forwards(&config.device, it.addr().is_ipv4());
-        self.ways.wayless.iter().copied().chain(self.ways.forwarded().filter(is_dead_end)).collect()
+        let forwards = [false, true].map(|is_ipv4| settings::forwards(&config.device, is_ipv4));
+        let forwarded = self.ways.forwarded().chain(self.listed_beyond.iter().copied());
+        let dead_ends = forwarded.filter(|it| !forwards[usize::from(it.addr().is_ipv4())]);
+        self.ways.wayless.iter().copied().chain(dead_ends).collect()
     }
 
     /// What the node announces. `config` is that of the last refresh.

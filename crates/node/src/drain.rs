@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use ipnet::IpNet;
 use neap_api::control::Drained;
 use neap_api::text::{self, Plain};
-use neap_core::{Span, Time};
+use neap_config::MAIN_TABLE;
+use neap_core::{Record, Span, Time};
 use neap_packet::{Directory, is_default};
 
 use crate::context::Context;
@@ -29,6 +30,17 @@ pub enum Wish {
     Drain,
     Undrain,
     TakeBack { ticket: u64 },
+}
+
+/// This node's prefixes that stand for machines behind its host. A single address does so too, unless the host has it or
+/// translates it.
+pub fn networks_behind(cx: &Context, directory: &Directory) -> BTreeSet<IpNet> {
+    let routeless = cx.router.record(cx.config.id).map_or(&[][..], Record::routeless);
+    let of_host = directory.filter().attached.iter().chain(routeless).copied();
+    let of_host = of_host.filter(|it| it.prefix_len() == it.max_prefix_len());
+    let of_host = BTreeSet::from_iter(of_host.chain(cx.config.addresses.iter().map(|it| it.addr().into())));
+    let announced = directory.prefixes(cx.config.id).iter().copied();
+    announced.filter(|&prefix| !is_default(prefix) && !of_host.contains(&prefix)).collect()
 }
 
 pub struct Drains {
@@ -89,12 +101,11 @@ impl Drains {
     /// A drained gateway stops offering the overlay's routes to its site's routers, for as long as each of its networks
     /// has another gateway that is reachable and undrained. Otherwise it is their last resort.
     pub fn review_offer(&mut self, cx: &mut Context, directory: &Directory) {
-        let is_network = |it: &&IpNet| !is_default(**it) && it.prefix_len() < it.max_prefix_len();
         let is_withdrawn = self.is_in_force && {
-            let networks = BTreeSet::from_iter(directory.prefixes(cx.config.id).iter().filter(is_network));
+            let networks = networks_behind(cx, directory);
             let others = cx.routed.iter().filter(|&&it| it != cx.config.id && !cx.is_known_drained(it));
             let served = others.flat_map(|&it| directory.prefixes(it)).filter(|it| networks.contains(it));
-            !networks.is_empty() && BTreeSet::from_iter(served) == networks
+            !networks.is_empty() && BTreeSet::from_iter(served.copied()) == networks
         };
         if self.is_withdrawn.replace(is_withdrawn) != Some(is_withdrawn) {
             cx.out.ask_host(HostRequest::Withdrawn(is_withdrawn));
@@ -143,7 +154,13 @@ impl Drains {
         }
         peers.remember(cx, now);
         let ticket = (wish == Wish::Drain).then_some(ticket);
-        Ok(Drained { packets, ticket, unsaved: None, keeps_state: false })
+        Ok(Drained {
+            packets,
+            ticket,
+            unsaved: None,
+            keeps_state: false,
+            hides_routes: cx.config.table != MAIN_TABLE,
+        })
     }
 
     /// Says whether the node, or the peer of this serial, is drained after the request.

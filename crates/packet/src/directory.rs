@@ -232,6 +232,10 @@ impl Directory {
         self.set_record(node, record.as_ref(), |_| true);
     }
 
+    pub fn filter(&self) -> &Filter {
+        &self.filter
+    }
+
     /// Takes the filter's rules for sources. Those for prefixes come with each record.
     pub fn set_filter(&mut self, filter: &Filter) {
         self.table.set_filter(filter);

@@ -60,6 +60,9 @@ pub struct Drained {
     /// Of a drain: what takes it back.
     #[serde(default)]
     pub ticket: Option<u64>,
+    /// Whether the node has a `table` of its own, whose routes a drain hides from routing daemons.
+    #[serde(default)]
+    pub hides_routes: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

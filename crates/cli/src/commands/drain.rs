@@ -5,6 +5,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
+use ipnet::IpNet;
 use neap_api::control::{self, Connections, DEFAULT_TIMEOUT, Daemon, Drained, Peer, Request, Status};
 use neap_api::text::Plain;
 use serde::Serialize;
@@ -13,6 +14,7 @@ use serde::de::DeserializeOwned;
 use crate::check::{Check, NotSafe, Verdict, list, unknown_if_silent};
 use crate::io::{DISK_TIMEOUT, warn};
 use crate::map::shared::Shared;
+use crate::map::sites::{self, Sites};
 use crate::map::survey::{self, Forecast};
 use crate::map::turn::Turn;
 use crate::map::watch::Watch;
@@ -146,6 +148,7 @@ fn carry_out(
         return Ok(passed(moved_mbit, is_rehearsed));
     }
 
+    let sites = if wait > 0 { Sites::observe(daemon, &shared)? } else { Sites::default() };
     let (drained, tickets) = target.change(|peer, _| Request::Drain { peer })?;
     turn.iter().for_each(|it| it.begin(daemon.now(), wait == 0 && watch.is_some()));
     report.unsaved.clone_from(&drained.unsaved);
@@ -153,10 +156,14 @@ fn carry_out(
     if let Some(why) = &drained.unsaved {
         warn(format!("the drain will not outlast a restart: {why}"));
     }
-    let mut passage = Passage::new(target, Duration::from_secs(wait.into()))?;
+    let mut passage = Passage::new(target, Duration::from_secs(wait.into()), tickets, sites)?;
+    // Where the drain hides routes, the wait for connections would take a site that it has cut off for one that is done.
+    if connections.is_some() && !drained.hides_routes {
+        passage.spare_single_addresses();
+    }
     let settle = |passage: &mut Passage<'_>| match wait {
         0 => Ok("drained; traffic is moving away".into()),
-        _ => passage.settle(watch.as_ref(), &shared, &tickets),
+        _ => passage.settle(watch.as_ref(), &shared),
     };
     let mut outcome = settle(&mut passage)?;
     if let Some(turn) = turn {
@@ -164,6 +171,7 @@ fn carry_out(
     }
     if let Some(seconds) = connections {
         await_connections(target, Duration::from_secs(seconds.into()), &mut passage)?;
+        passage.spares_single_addresses = false;
         if !passage.is_quiet() {
             outcome = settle(&mut passage)?;
         } else if wait > 0 {
@@ -389,12 +397,40 @@ struct Passage<'a> {
     packets: u64,
     /// When the count was last seen to have changed.
     last_packet: Instant,
+    /// What takes back each of this command's requests.
+    tickets: Vec<Option<u64>>,
+    sites: Sites,
+    /// A single address behind the host may still send, as the command is yet to wait for its connections.
+    spares_single_addresses: bool,
+}
+
+fn is_network(prefix: &IpNet) -> bool {
+    prefix.prefix_len() < prefix.max_prefix_len()
 }
 
 impl<'a> Passage<'a> {
-    fn new(target: &'a Target<'a>, wait: Duration) -> anyhow::Result<Self> {
-        let now = target.daemon.now();
-        Ok(Self { target, wait, began: now, packets: target.packets()?, last_packet: now })
+    fn new(
+        target: &'a Target<'a>,
+        wait: Duration,
+        tickets: Vec<Option<u64>>,
+        sites: Sites,
+    ) -> anyhow::Result<Self> {
+        let (now, packets) = (target.daemon.now(), target.packets()?);
+        Ok(Self {
+            target,
+            wait,
+            began: now,
+            packets,
+            last_packet: now,
+            tickets,
+            sites,
+            spares_single_addresses: false,
+        })
+    }
+
+    fn spare_single_addresses(&mut self) {
+        self.spares_single_addresses = true;
+        self.sites.retain(is_network);
     }
 
     fn now(&self) -> Instant {
@@ -421,12 +457,7 @@ impl<'a> Passage<'a> {
 
     /// Returns once no traffic has passed from before a look at the fleet until after it. Traffic that finds no other
     /// way comes back, as what is drained is a last resort.
-    fn settle(
-        &mut self,
-        watch: Option<&Watch>,
-        shared: &Shared,
-        tickets: &[Option<u64>],
-    ) -> anyhow::Result<String> {
+    fn settle(&mut self, watch: Option<&Watch>, shared: &Shared) -> anyhow::Result<String> {
         loop {
             while !self.is_quiet() && !self.is_late() {
                 self.target.daemon.sleep(LOOK_EVERY);
@@ -434,7 +465,7 @@ impl<'a> Passage<'a> {
             }
             if let Some(watch) = watch {
                 let is_early = self.now() - self.began < watch.moves_until;
-                self.check_harm(watch, tickets)?;
+                self.check_harm(watch)?;
                 if is_early {
                     // A packet is dated by the look that finds it, and the second watch ends after the usual wait.
                     self.look()?;
@@ -442,7 +473,7 @@ impl<'a> Passage<'a> {
                         self.target.daemon.sleep(LOOK_EVERY);
                         self.look()?;
                     }
-                    self.check_harm(watch, tickets)?;
+                    self.check_harm(watch)?;
                 }
             }
             self.check_stranded(shared)?;
@@ -462,14 +493,8 @@ impl<'a> Passage<'a> {
     }
 
     /// A shared prefix's traffic is delivered here and not relayed, so only its senders know whether it is back.
-    /// What a shared network sends is not relayed either, and stops only when that network's router turns away.
-    fn check_stranded(&self, shared: &Shared) -> anyhow::Result<()> {
-        let daemon = self.target.daemon;
-        let mut entering = shared.entering(daemon, QUIET).map_err(unwatched)?;
-        while !entering.is_empty() && self.now() - self.began <= self.wait {
-            daemon.sleep(QUIET);
-            entering = shared.entering(daemon, QUIET).map_err(unwatched)?;
-        }
+    fn check_stranded(&mut self, shared: &Shared) -> anyhow::Result<()> {
+        let (daemon, entering) = (self.target.daemon, self.await_sites(shared)?);
         let mut hazards = shared.stranded(daemon).map_err(unwatched)?;
         hazards.extend(entering.iter().map(|it| {
             format!("{it} still sends through this node; lead its router to another gateway, and drain again")
@@ -478,8 +503,48 @@ impl<'a> Passage<'a> {
         Ok(ensure_safe(&Check { hazards, doubts: Vec::new() }, heads, "")?)
     }
 
+    /// What a shared network sends is not relayed either, and moves only when that network's router turns to another
+    /// gateway. Waits for that, and gives the networks that still send through this node when the time is up.
+    fn await_sites(&mut self, shared: &Shared) -> anyhow::Result<BTreeSet<IpNet>> {
+        let daemon = self.target.daemon;
+        loop {
+            let since_drain = self.now() - self.began;
+            let silent = self.sites.find_silent(daemon, shared, since_drain).map_err(unwatched)?;
+            if !silent.is_empty() {
+                return Err(self.undo_for_silence(shared, &silent)?.into());
+            }
+            let mut entering = sites::entering_here(daemon, shared, sites::LOOK).map_err(unwatched)?;
+            entering.retain(|prefix| is_network(prefix) || !self.spares_single_addresses);
+            if if entering.is_empty() { self.sites.have_moved() } else { since_drain > self.wait } {
+                return Ok(entering);
+            }
+            daemon.sleep(sites::LOOK);
+        }
+    }
+
+    /// Networks that send again once the drain is undone were cut off by it. Others may merely have had no more to send.
+    fn undo_for_silence(&self, shared: &Shared, silent: &BTreeSet<IpNet>) -> anyhow::Result<NotSafe> {
+        let (daemon, outcome, undone) = (self.target.daemon, self.undo()?, self.now());
+        let mut is_back = false;
+        while !is_back && self.now() - undone < self.wait {
+            daemon.sleep(sites::LOOK);
+            is_back = sites::entering_here(daemon, shared, self.now() - undone)
+                .is_ok_and(|it| !it.is_disjoint(silent));
+        }
+        let (verdict, head) = match is_back {
+            true => (Verdict::Unsafe, "the drain cut a network off"),
+            false => (Verdict::Unknown, "the drain may have cut a network off"),
+        };
+        let networks = list(&Vec::from_iter(silent.iter().map(IpNet::to_string)));
+        let words = format!(
+            "{head}:\nthe traffic from {networks} stopped here, and no other gateway has seen it; \
+             check the routes between its router and that gateway\n{outcome}"
+        );
+        Ok(NotSafe { verdict, words })
+    }
+
     /// Takes back what this command changed, if the traffic that went elsewhere is being lost.
-    fn check_harm(&self, watch: &Watch, tickets: &[Option<u64>]) -> anyhow::Result<()> {
+    fn check_harm(&self, watch: &Watch) -> anyhow::Result<()> {
         let is_back = || self.target.packets().is_ok_and(|it| it != self.packets);
         let daemon = self.target.daemon;
         let moved = Some(self.began + watch.moves_until).filter(|&at| at <= self.now()).unwrap_or(self.began);
@@ -491,13 +556,18 @@ impl<'a> Passage<'a> {
         if check.verdict() != Verdict::Unsafe {
             return Ok(ensure_safe(&check, heads, "\nThe drain stays. `neap undrain` ends it.")?);
         }
-        let (undone, _) = self.target.change(|peer, at| Request::Undrain { peer, ticket: tickets[at] })?;
+        Ok(ensure_safe(&check, heads, &format!("\n{}", self.undo()?))?)
+    }
+
+    /// Takes back what this command changed, and says whether the drain has ended by that.
+    fn undo(&self) -> anyhow::Result<&'static str> {
+        let (undone, _) =
+            self.target.change(|peer, at| Request::Undrain { peer, ticket: self.tickets[at] })?;
         undone.unsaved.iter().for_each(|why| warn(format!("the drain may be back after a restart: {why}")));
-        let outcome = match self.target.packets() {
+        Ok(match self.target.packets() {
             Ok(_) => "The drain stays, as another command has asked for it too. `neap undrain` ends it.",
             Err(_) => "The drain has been undone. To keep it, add --force.",
-        };
-        Ok(ensure_safe(&check, heads, &format!("\n{outcome}"))?)
+        })
     }
 }
 

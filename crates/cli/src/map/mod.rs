@@ -13,6 +13,7 @@ mod rehearsals;
 mod rules;
 pub mod shared;
 mod single_points;
+pub mod sites;
 mod structure;
 pub mod survey;
 mod table;

@@ -1,7 +1,6 @@
 //! The traffic that a drained node hands over with its anycast addresses and the networks that it shares.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use ipnet::IpNet;
 use neap_api::control::errand::{Errand, Heir, Replies};
@@ -42,8 +41,7 @@ impl Shared {
     /// It is for the senders to say who may serve a prefix. An exit, for one, does not accept another's default route.
     pub(super) fn ask(daemon: &dyn Daemon, own: &Status) -> Result<Self, Error> {
         let routes: Vec<Route> = control::ask(daemon, &Request::Routes, DEFAULT_TIMEOUT)?;
-        let heirs: Vec<Heir> =
-            control::ask_node(daemon, None, Errand::Heirs { node: own.id }).unwrap_or_default();
+        let heirs: Vec<Heir> = control::ask_node(daemon, None, Errand::Heirs { node: own.id })?;
         let mut shared = Self {
             me: own.id,
             prefixes: heirs.iter().filter(|it| !it.lost.is_empty()).map(|it| it.prefix).collect(),
@@ -89,13 +87,14 @@ impl Shared {
         Ok([handover(daemon, &map, self).check.hazards, present].concat())
     }
 
-    /// The shared networks whose machines have sent through this node within that time, as their router still leads here.
-    pub fn entering(&self, daemon: &dyn Daemon, within: Duration) -> Result<BTreeSet<IpNet>, Error> {
-        if self.prefixes.is_empty() {
-            return Ok(BTreeSet::new());
-        }
-        let errand = Errand::Entering { since_ms: within.as_millis() as u32 };
-        Ok(&control::ask_node::<BTreeSet<IpNet>>(daemon, None, errand)? & &self.prefixes)
+    pub(super) fn prefixes(&self) -> &BTreeSet<IpNet> {
+        &self.prefixes
+    }
+
+    /// The other nodes that would serve any of these prefixes.
+    pub(super) fn standbys_of(&self, prefixes: &BTreeSet<IpNet>) -> Vec<u16> {
+        let standbys = self.standbys.iter().filter(|(_, served)| !served.is_disjoint(prefixes));
+        standbys.map(|(&node, _)| node).take(MOST_ASKED).collect()
     }
 
     pub(super) fn is_empty(&self) -> bool {

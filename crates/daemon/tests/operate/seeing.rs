@@ -143,9 +143,21 @@ fn promtool_accepts_the_metrics_the_alerts_and_the_dashboards_queries() {
 
 #[test]
 fn a_network_that_its_node_has_no_way_to_shows_everywhere_unless_it_is_translated() {
+    only_the_untranslated_network_is_marked("");
+}
+
+/// The range leads the packets back into the device, and the daemon answers them with errors from their destination.
+#[test]
+fn so_does_one_inside_a_range() {
+    only_the_untranslated_network_is_marked("ranges = ['10.60.0.0/15']");
+}
+
+fn only_the_untranslated_network_is_marked(keys: &str) {
     let _together = together();
     let world = World::prepared(2, &[(1, 2)], |world| {
         world.keep_state(1);
+        world.configure(2, keys);
+        world.run(2, "sysctl -qw net.ipv4.ip_forward=1");
         world.configure(2, "announce = ['10.60.0.0/24', '10.61.0.0/24']");
         world.run(2, "nft 'add table ip t; add chain ip t c { type nat hook prerouting priority 0; }'");
         world.run(2, "nft add rule ip t c ip daddr 10.61.0.0/24 dnat to 10.9.0.2");
@@ -169,12 +181,16 @@ fn a_network_that_its_node_has_no_way_to_shows_everywhere_unless_it_is_translate
 fn so_does_one_whose_host_does_not_forward() {
     let _together = together();
     let world = World::prepared(2, &[(1, 2)], |world| {
-        world.configure(2, "announce = ['10.60.0.0/24', '10.61.0.0/24']");
+        world.configure(2, "announce = ['10.60.0.0/24', '10.61.0.0/24']\nannounce_table = 100");
         world.run(2, "sysctl -qw net.ipv4.ip_forward=0 && ip link add lan up type veth peer far");
         world.run(2, "ip link set far up && ip address add 10.60.0.1/24 dev lan");
-        world.run(2, "ip address add 10.61.0.1/24 dev lo");
+        world.run(2, "ip address add 10.61.0.1/24 dev lo && ip address add 10.62.0.1/24 dev lan");
+        for route in ["10.62.0.0/24 dev lan", "10.62.0.1 dev lan", "10.63.0.0/24 dev lo"] {
+            world.run(2, &format!("ip route add {route} table 100"));
+        }
     });
-    world.until("the map names it", || world.neap(1, "map").contains("no way to 10.60.0.0/24\n"));
+    let mark = "no way to 10.60.0.0/24, 10.62.0.0/24\n";
+    world.until("the map names them", || world.neap(1, "map").contains(mark));
     // The host's own address there answers, which proves nothing of the machines behind it.
     let _pings =
         [1, 2].map(|it| world.spawn(1, &format!("while :; do ping -q -i 0.2 10.60.0.{it}; sleep 1; done")));

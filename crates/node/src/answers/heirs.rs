@@ -10,7 +10,9 @@ use neap_core::{Flow, NodeId, Span, Time};
 use neap_packet::is_default;
 
 use super::view::View;
+use crate::drain::networks_behind;
 use crate::peers::Overlay;
+use crate::prefixes::has_table;
 use crate::records::flow_ends;
 
 /// So many fit a reply to another node.
@@ -58,6 +60,9 @@ impl View<'_> {
     }
 
     /// For each of the node's prefixes, some others that have it too. The state still knows nodes that have long been lost.
+    ///
+    /// A prefix leaves an `announce_table` by a failure just as by intent. So a node with such a table counts for all that
+    /// it has shared with this one, and for what its `may_announce` names exactly.
     fn fellows(&self, node: NodeId) -> BTreeMap<IpNet, Vec<u16>> {
         let (given_up, mut fellows) =
             (self.prefixes.directory().prefixes(node), BTreeMap::<_, Vec<_>>::new());
@@ -66,7 +71,11 @@ impl View<'_> {
             let is_shared = |it: &&IpNet| {
                 given_up.binary_search(it).is_ok() && self.prefixes.filter().check_origin(other, **it).is_ok()
             };
-            for &prefix in known.prefixes.iter().filter(is_shared) {
+            let may_have_table = self.cx.router.record(other).is_none_or(has_table);
+            let allowed = self.prefixes.filter().origins.as_ref().and_then(|it| it.nodes.get(&other));
+            let allowed = allowed.into_iter().flatten().filter(|&&it| !is_default(it));
+            let by_table = known.shared.iter().chain(allowed).filter(|_| may_have_table);
+            for &prefix in BTreeSet::from_iter(known.prefixes.iter().chain(by_table).filter(is_shared)) {
                 let nodes = fellows.entry(prefix).or_default();
                 let most = if is_default(prefix) { MOST_OTHERS } else { 1 };
                 nodes.extend((nodes.len() < most).then_some(other.0));
@@ -144,8 +153,9 @@ impl View<'_> {
                 .unwrap_or_default(),
         };
         let mut heirs: Vec<_> = self.prefixes.directory().prefixes(node).iter().map(heir).collect();
-        let is_sole = |it: &Heir| it.node == node.0 && it.lost.is_empty();
-        heirs.sort_by(|a, b| b.mbit.total_cmp(&a.mbit).then(is_sole(a).cmp(&is_sole(b))));
+        // Of the quiet ones, those that have lost their other nodes matter most, and those that never had one least.
+        let rank = |it: &Heir| (it.lost.is_empty(), it.node == node.0);
+        heirs.sort_by(|a, b| b.mbit.total_cmp(&a.mbit).then(rank(a).cmp(&rank(b))));
         heirs.truncate(MOST_HEIRS);
         for heir in heirs.iter_mut().filter(|it| it.node != node.0).take(HEIRS_WITH_OTHERS) {
             heir.others = successors[&heir.prefix][1..].to_vec();
@@ -153,14 +163,14 @@ impl View<'_> {
         heirs
     }
 
-    /// An exit or an anycast node goes on answering its clients, and the host's own traffic needs no router.
+    /// The networks behind the host whose machines have sent through it within that time. Its own traffic needs no router.
     pub fn entering(&self, now: Time, within: Span) -> BTreeSet<IpNet> {
         let prefix_of = longest_match(self.prefixes.directory().prefixes(self.cx.config.id));
         let flows = self.cx.plane.traffic.flows_within(now, within);
         let sources = BTreeSet::from_iter(flows.into_iter().map(|(_, [source, _])| source));
         let others = &sources - &self.prefixes.host_addresses().collect();
-        let networks = others.into_iter().filter_map(prefix_of);
-        networks.filter(|&it| !is_default(it) && it.prefix_len() < it.max_prefix_len()).collect()
+        &BTreeSet::from_iter(others.into_iter().filter_map(prefix_of))
+            & &networks_behind(self.cx, self.prefixes.directory())
     }
 
     pub fn replies(&self, now: Time) -> Vec<Replies> {

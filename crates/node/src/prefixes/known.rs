@@ -5,9 +5,10 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use neap_core::{NodeId, Span, Time};
-use neap_packet::{AWAIT, Directory};
+use neap_core::{MAX_PREFIXES, NodeId, Span, Time};
+use neap_packet::{AWAIT, Directory, is_default};
 
+use super::has_table;
 use crate::context::Context;
 use crate::restart::Restarts;
 use crate::saved::{KnownNode, Update};
@@ -131,6 +132,30 @@ impl KnownNodes {
             } else {
                 self.nodes.remove(&node);
             }
+            cx.out.update(Update::Node(node, self.nodes.get(&node).cloned()));
+        }
+    }
+
+    /// Notes which of this node's prefixes the nodes with an `announce_table` have too. A drain must know that when they
+    /// no longer do, and inside a range no guard is left to tell.
+    pub fn note_shared(&mut self, cx: &mut Context, directory: &Directory) {
+        let (own, mut changed) = (directory.prefixes(cx.config.id), BTreeSet::new());
+        for &prefix in own.iter().filter(|&&it| !is_default(it)) {
+            for node in directory.claimants(prefix) {
+                if cx.router.record(node).is_some_and(has_table)
+                    && directory.prefixes(node).binary_search(&prefix).is_ok()
+                    && let Some(known) = self.nodes.get_mut(&node)
+                    && known.shared.insert(prefix)
+                {
+                    if known.shared.len() > MAX_PREFIXES {
+                        known.shared.retain(|it| own.binary_search(it).is_ok());
+                    }
+                    changed.insert(node);
+                }
+            }
+        }
+        for node in changed {
+            self.save.is_due = true;
             cx.out.update(Update::Node(node, self.nodes.get(&node).cloned()));
         }
     }

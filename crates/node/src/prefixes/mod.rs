@@ -88,6 +88,11 @@ pub struct Refresh {
     pub has_new_table: bool,
 }
 
+/// Whether the record's node has an `announce_table`.
+pub fn has_table(record: &Record) -> bool {
+    record.roles.is_some_and(|roles| roles.has_table)
+}
+
 impl Prefixes {
     /// `record` is this node's own.
     pub fn new(now: Time, config: &Config, record: &Record, saved: Saved) -> Self {
@@ -447,6 +452,7 @@ impl Prefixes {
         self.directory.touch_shared();
         self.directory.end_lingering(now);
         self.remember(cx, now, restarts, is_stopping);
+        self.known.note_shared(cx, &self.directory);
         self.endpoints.expect_callers(cx, now, peers, &self.directory);
         self.follow_tunnels(cx, now, peers, host);
         self.conflicts.review(cx, now, &self.directory);

@@ -102,6 +102,9 @@ pub struct KnownNode {
     /// Those of them that are its own addresses, and those that it has lost its way to.
     pub addresses: Vec<IpNet>,
     pub suspended: Vec<IpNet>,
+    /// What it has announced at the same time as this node, while it had an `announce_table`.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub shared: BTreeSet<IpNet>,
     /// See [`Guards::withdrawn`].
     #[serde(rename = "merged", skip_serializing_if = "BTreeSet::is_empty")]
     pub withdrawn: BTreeSet<IpNet>,

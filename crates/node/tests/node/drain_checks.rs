@@ -5,8 +5,9 @@ use neap_api::control::errand::Errand;
 use neap_api::control::{Answer, Request};
 use neap_cli::check::Verdict;
 use neap_cli::map::turn::Turn;
-use neap_core::Span;
-use neap_host::{Facts, Faults};
+use neap_config::Config;
+use neap_core::{Span, Time};
+use neap_host::{Facts, Faults, Host};
 use neap_node::Input;
 
 use crate::network::{Network, Shaper, StreamId};
@@ -289,7 +290,7 @@ fn a_relays_drain_asks_the_gateway_that_it_would_send_the_traffic_to() {
 #[test]
 fn so_it_does_for_a_sender_that_is_quiet() {
     let (mut network, stream) = beside_a_way_to_a_stricter_gateway();
-    network[stream].next = neap_core::Time::NEVER;
+    network[stream].next = Time::NEVER;
     network.run_for(Span::secs(90));
     for command in ["drain --check", "drain", "drain to2"] {
         network.refused(4, command, "node3 would refuse what node1 sends from 10.1.0.1");
@@ -522,7 +523,7 @@ fn beside_an_equal_gateway() -> (Network, StreamId) {
 #[test]
 fn a_gateways_drain_is_checked_though_its_network_is_quiet() {
     let (mut network, stream) = beside_a_stricter_gateway();
-    network[stream].next = neap_core::Time::NEVER;
+    network[stream].next = Time::NEVER;
     network.run_for(Span::secs(60));
     network.refused(2, "drain", "node3 would refuse what node1 sends from 10.1.0.1");
     network.neap(3, "drain");
@@ -607,15 +608,127 @@ fn a_drain_is_unknown_while_a_sender_does_not_say_how_its_traffic_fares() {
     assert!(verdict == Verdict::Unknown && words.contains("how their traffic fares: node1"), "{words}");
 }
 
-#[test]
-fn a_gateways_drain_waits_until_its_network_sends_through_it_no_longer() {
-    let (mut network, _) = beside_an_equal_gateway();
-    let from_the_lan = network.stream(2, 1, 100);
-    network[from_the_lan].source = [10, 7, 0, 9].into();
+/// The gateways 2 and 3 share the prefix, and a machine there sends through the former.
+fn site(prefix: &str, keys: &str) -> (Network, StreamId) {
+    let mut network = Network::new(3, &[(1, 2), (1, 3)]);
+    [2, 3].into_iter().for_each(|node| network.configure(node, &format!("announce = ['{prefix}']\n{keys}")));
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let stream = send_from_site(&mut network, 2);
     network.run_for(Span::secs(5));
-    network.refused(2, "drain", "10.7.0.0/24 still sends through this node");
-    let drain = network.spawn_neap(2, "drain");
-    network.run_for(Span::secs(12));
-    network[from_the_lan].next = neap_core::Time::NEVER;
-    network.finish(drain).unwrap();
+    (network, stream)
+}
+
+fn send_from_site(network: &mut Network, gateway: usize) -> StreamId {
+    let stream = network.stream(gateway, 1, 100);
+    network[stream].source = [10, 7, 0, 9].into();
+    stream
+}
+
+const SITES: [&str; 2] = ["10.7.0.0/24", "10.7.0.9/32"];
+
+#[test]
+fn a_gateways_drain_waits_until_its_network_sends_through_another() {
+    for (prefix, every_ms) in SITES.into_iter().flat_map(|prefix| [(prefix, 10), (prefix, 3300)]) {
+        let (mut network, stream) = site(prefix, "");
+        network[stream].every = Span::millis(every_ms);
+        network.refused(2, "drain", &format!("{prefix} still sends through this node"));
+        let drain = network.spawn_neap(2, "drain");
+        network.run_for(Span::secs(12));
+        network[stream].next = Time::NEVER;
+        send_from_site(&mut network, 3);
+        network.finish(drain).unwrap();
+    }
+}
+
+#[test]
+fn a_drain_is_undone_if_its_network_falls_silent_and_shows_at_no_other_gateway() {
+    for (prefix, command) in SITES.into_iter().flat_map(|it| [(it, "drain"), (it, "drain --connections 60")])
+    {
+        for (comes_back, words) in [(true, "drain cut a network off"), (false, "may have cut a network off")]
+        {
+            let (mut network, stream) = site(prefix, "table = 78");
+            let drain = network.spawn_neap(2, command);
+            network.until("it is drained", |network| network.status(2).drained);
+            network[stream].next = Time::NEVER;
+            network.until("it is undone", |network| !network.status(2).drained);
+            if comes_back {
+                send_from_site(&mut network, 2);
+            }
+            let refusal = format!("{:#}", network.finish(drain).unwrap_err());
+            assert!(refusal.contains(words) && refusal.contains(prefix), "{refusal}");
+        }
+    }
+}
+
+#[test]
+fn but_not_if_its_traffic_had_ended_just_before() {
+    let (mut network, stream) = site(SITES[0], "");
+    network[stream].next = Time::NEVER;
+    network.neap(2, "drain");
+}
+
+#[test]
+fn an_anycast_address_that_the_host_has_itself_may_go_on_answering() {
+    let (mut network, _) = site(SITES[1], "");
+    network[2].attached.push(SITES[1].parse().unwrap());
+    network.reload(2);
+    network.neap(2, "drain");
+}
+
+/// Has the node announce these prefixes from an `announce_table`, or none if it is to have no table.
+fn set_table(network: &mut Network, node: usize, table: Option<&[&str]>) {
+    let mut config = Config::parse("neap.toml".as_ref(), &network[node].config).unwrap();
+    config.encryption.key = Some(network[node].key.clone());
+    let mut record = config.record_with(table.into_iter().flatten().map(|it| it.parse().unwrap()));
+    let roles = record.roles.get_or_insert_default();
+    roles.has_table = table.is_some();
+    (roles.suspended, roles.lost) = (table.is_some(), table.map(|_| Default::default()));
+    let (filter, interfaces) = (config.filter.clone(), network[node].interfaces.clone());
+    let host = Host { record, filter, interfaces, lines: Default::default(), config: config.into() };
+    network.give(node, Input::Host(host.into()));
+    network.run_for(Span::secs(3));
+}
+
+const SERVICE: &str = "10.53.0.1/32";
+const ORPHANED: &str = "10.53.0.1/32 has no other node";
+
+#[test]
+fn a_drain_is_refused_for_a_prefix_that_has_left_the_other_nodes_table() {
+    for keys in ["", "ranges = ['10.53.0.0/16']"] {
+        let mut network = Network::new(3, &[(1, 2), (1, 3)]);
+        network.configure(2, keys);
+        network.keep_state(2);
+        network.start_all();
+        // An address that has moved from one table to the other, as a container's does, is not shared.
+        for (node, table) in [(3, &[SERVICE][..]), (3, &[]), (2, &[SERVICE])] {
+            set_table(&mut network, node, Some(table));
+        }
+        network.neap(2, "drain --check");
+        set_table(&mut network, 3, Some(&[SERVICE]));
+        network.neap(2, "drain --check");
+        set_table(&mut network, 3, Some(&[]));
+        network.refused(2, "drain", ORPHANED);
+        network.crash(2);
+        network.start(2);
+        set_table(&mut network, 2, Some(&[SERVICE]));
+        network.refused(2, "drain", ORPHANED);
+        set_table(&mut network, 3, None);
+        network.neap(2, "drain");
+    }
+}
+
+#[test]
+fn so_it_is_for_one_that_the_other_table_never_had_if_may_announce_names_it() {
+    for (allowed, verdict) in [(SERVICE, Verdict::Unsafe), ("10.53.0.0/16", Verdict::Safe)] {
+        let mut network = Network::new(3, &[(1, 2), (1, 3)]);
+        network[2].config += &format!(
+            "[may_announce]\nby_id = ['10.9.0.0/24', 'fd00:9::/64']\n2 = ['{allowed}']\n3 = ['{allowed}']\n"
+        );
+        network.start_all();
+        set_table(&mut network, 3, Some(&[]));
+        set_table(&mut network, 2, Some(&[SERVICE]));
+        let (found, words) = network.verdict(2, "drain");
+        assert!(found == verdict && words.contains(ORPHANED) == (found == Verdict::Unsafe), "{words}");
+    }
 }
