@@ -166,10 +166,13 @@ fn room_in_kernel(config: &Config) -> Room {
     let may_seal = config.encryption.key.is_some() && (config.follows_policy() || config.xdp);
     let is_interface = |peer: &PeerConfig| matches!(peer.kind, PeerKind::Interface(_));
     let has_only_interfaces = !config.peers.is_empty() && config.peers.iter().all(is_interface);
+    let pools = config.policy.iter().flat_map(|it| &it.pools).filter(|it| it.gateways.contains(&config.id));
+    let members: usize = pools.map(|it| usize::from(it.size)).sum();
+    let found = config.policy.as_ref().and_then(|it| it.discover).map_or(0, |it| it.most);
     Room {
         xdp: config.xdp,
         built_in: if may_seal && config.transit && !has_only_interfaces {
-            2 * config.peers.len() + 64
+            2 * config.peers.len() + members + found + 64
         } else {
             0
         },
