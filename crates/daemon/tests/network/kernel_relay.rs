@@ -35,8 +35,15 @@ impl World {
     /// Sends numbered datagrams of these sizes in turn from node 1 to node 3, during `work`. That can see how many have been
     /// sent. Gives the numbers as they arrived.
     pub fn with_flow(&self, sizes: &[usize], work: impl FnOnce(&AtomicU32)) -> Vec<u32> {
-        let [sender, receiver] =
-            [1, 3].map(|node| self.within(node, || UdpSocket::bind("0.0.0.0:5300").unwrap()));
+        let [sender, receiver] = [1, 3].map(|node| {
+            // A process that another test is just starting may still have the last flow's socket.
+            let mut socket = None;
+            self.until("the port is free", || {
+                socket = self.within(node, || UdpSocket::bind("0.0.0.0:5300").ok());
+                socket.is_some()
+            });
+            socket.unwrap()
+        });
         setsockopt(&receiver, sockopt::RcvBufForce, &(16 << 20)).unwrap();
         receiver.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
         let (sent, is_over) = (AtomicU32::new(0), AtomicBool::new(false));

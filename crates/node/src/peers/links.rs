@@ -132,6 +132,10 @@ impl Peers {
     fn take_run_answer(&mut self, cx: &mut Context, now: Time, link: LinkId, answer: &[u8]) {
         let peer = self.get_mut(link);
         if let Some(are_lost) = peer.run_test.answered(&peer.meter, answer) {
+            if are_lost {
+                // The more is sent, the more of it goes in runs. So their loss has looked like a policer's.
+                cx.router.set_capacity(now, link, peer.bandwidth);
+            }
             let news = match are_lost {
                 true => {
                     "loses batches of datagrams, so they go singly, which is slower; check the card's tx-udp-segmentation"
