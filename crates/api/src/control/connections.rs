@@ -23,6 +23,9 @@ pub struct Connections {
     pub open: usize,
     /// The time since the overlay carried anything but ICMP for them, or else since the start.
     pub quiet_s: f64,
+    /// The host only forwards to one of them, so no socket here tells of that one's connections.
+    #[serde(default)]
+    pub is_forwarded: bool,
 }
 
 impl Connections {

@@ -178,10 +178,19 @@ fn carry_out(
             passage.check_stranded(&shared)?;
         }
         outcome += "\nall connections to this node's anycast addresses have ended";
-    } else if target.names.is_empty()
-        && let Ok(Connections { open: open @ 1.., .. }) = target.ask(&Request::Connections)
-    {
-        warn(format!("{} still open; `--connections SECONDS` waits for that to end", sockets(open)));
+    } else if target.names.is_empty() {
+        let is_checked = !force && wait > 0;
+        match target.ask::<Connections>(&Request::Connections) {
+            // A connection to a machine behind the host stays with this node too, even if that machine's router has turned away.
+            Ok(left) if left.is_forwarded && is_checked => {
+                await_connections(target, passage.wait, &mut passage)?
+            }
+            Ok(Connections { open: open @ 1.., .. }) => {
+                warn(format!("{} still open; `--connections SECONDS` waits for that to end", sockets(open)))
+            }
+            Err(error) if is_checked => bail!(unwatched(error)),
+            _ => {}
+        }
     }
     if let Some(why) = drained.unsaved.filter(|_| !force && drained.keeps_state) {
         bail!("drained, but that will not outlast a restart: {why}\nTo accept that, add --force.");
@@ -515,7 +524,8 @@ impl<'a> Passage<'a> {
             }
             let mut entering = sites::entering_here(daemon, shared, sites::LOOK).map_err(unwatched)?;
             entering.retain(|prefix| is_network(prefix) || !self.spares_single_addresses);
-            if if entering.is_empty() { self.sites.have_moved() } else { since_drain > self.wait } {
+            let is_over = if entering.is_empty() { self.sites.have_moved() } else { since_drain > self.wait };
+            if is_over {
                 return Ok(entering);
             }
             daemon.sleep(sites::LOOK);

@@ -146,17 +146,17 @@ fn a_network_that_its_node_has_no_way_to_shows_everywhere_unless_it_is_translate
     only_the_untranslated_network_is_marked("");
 }
 
-/// The range leads the packets back into the device, and the daemon answers them with errors from their destination.
+/// The wider prefix leads the packets back into the device, and the daemon answers them with errors from their destination.
 #[test]
-fn so_does_one_inside_a_range() {
-    only_the_untranslated_network_is_marked("ranges = ['10.60.0.0/15']");
+fn so_does_one_inside_another_nodes_prefix() {
+    only_the_untranslated_network_is_marked("announce_via_default = ['10.60.0.0/15']");
 }
 
-fn only_the_untranslated_network_is_marked(keys: &str) {
+fn only_the_untranslated_network_is_marked(senders_keys: &str) {
     let _together = together();
     let world = World::prepared(2, &[(1, 2)], |world| {
         world.keep_state(1);
-        world.configure(2, keys);
+        world.configure(1, senders_keys);
         world.run(2, "sysctl -qw net.ipv4.ip_forward=1");
         world.configure(2, "announce = ['10.60.0.0/24', '10.61.0.0/24']");
         world.run(2, "nft 'add table ip t; add chain ip t c { type nat hook prerouting priority 0; }'");

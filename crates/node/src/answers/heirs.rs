@@ -166,7 +166,7 @@ impl View<'_> {
     /// The networks behind the host whose machines have sent through it within that time. Its own traffic needs no router.
     pub fn entering(&self, now: Time, within: Span) -> BTreeSet<IpNet> {
         let prefix_of = longest_match(self.prefixes.directory().prefixes(self.cx.config.id));
-        let flows = self.cx.plane.traffic.flows_within(now, within);
+        let flows = self.cx.plane.traffic.data_flows_within(now, within);
         let sources = BTreeSet::from_iter(flows.into_iter().map(|(_, [source, _])| source));
         let others = &sources - &self.prefixes.host_addresses().collect();
         &BTreeSet::from_iter(others.into_iter().filter_map(prefix_of))

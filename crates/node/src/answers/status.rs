@@ -16,6 +16,7 @@ use neap_packet::is_default;
 use super::paths::FlowsByPath;
 use super::repair::repair;
 use super::view::View;
+use crate::drain::networks_behind;
 
 impl View<'_> {
     pub fn read(&self, now: Time, question: &Request) -> Answer {
@@ -186,7 +187,10 @@ impl View<'_> {
         let shared = BTreeSet::from_iter(shared.map(IpNet::addr));
         self.cx.plane.traffic.connections.watch(now, shared.difference(&own).copied().collect());
         let quiet = now - self.cx.plane.traffic.connections.last_served().max(self.cx.started);
-        Connections { addresses: own.union(&shared).copied().collect(), open: 0, quiet_s: quiet.as_secs() }
+        let addresses = Vec::from_iter(own.union(&shared).copied());
+        let behind = networks_behind(self.cx, self.prefixes.directory());
+        let is_forwarded = addresses.iter().any(|&address| behind.contains(&address.into()));
+        Connections { addresses, open: 0, quiet_s: quiet.as_secs(), is_forwarded }
     }
 
     fn flow_counters(&self) -> FlowCounters {

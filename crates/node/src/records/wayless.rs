@@ -53,7 +53,7 @@ impl Wayless {
         });
         let own = wayless(cx.config.id);
         if !own.is_empty() || cx.routed.iter().any(|&it| !wayless(it).is_empty()) {
-            for (node, [source, destination]) in cx.plane.traffic.flows_within(now, REVIEW_EVERY * 2) {
+            for (node, [source, destination]) in cx.plane.traffic.data_flows_within(now, REVIEW_EVERY * 2) {
                 self.answering
                     .extend(own.iter().find(|it| it.contains(&source) && !own_in_wayless.contains(&source)));
                 if let Some(&network) = wayless(node).iter().find(|it| it.contains(&destination)) {

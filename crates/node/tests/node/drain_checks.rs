@@ -669,6 +669,18 @@ fn but_not_if_its_traffic_had_ended_just_before() {
 }
 
 #[test]
+fn a_drain_fails_while_a_connection_to_an_address_behind_the_host_stays_with_it() {
+    let (mut network, from_site) = site(SITES[1], "");
+    network[from_site].next = Time::NEVER;
+    let gateway = network.server_of(1, "10.7.0.9");
+    let to_site = network.stream_to(1, gateway, "10.7.0.9");
+    network.run_for(Span::secs(10));
+    network.refused(gateway, "drain", "packets still come");
+    network[to_site].next = Time::NEVER;
+    network.neap(gateway, "drain");
+}
+
+#[test]
 fn an_anycast_address_that_the_host_has_itself_may_go_on_answering() {
     let (mut network, _) = site(SITES[1], "");
     network[2].attached.push(SITES[1].parse().unwrap());

@@ -12,5 +12,7 @@ pub(crate) struct Ends {
     pub arrived: Arc<Streams>,
     pub arrived_flows: LastSeen<{ 1 << 16 }>,
     pub low_ttl_flows: LastSeen<{ 1 << 12 }>,
+    /// The flows from the host that have carried an ICMP error.
+    pub error_flows: LastSeen<{ 1 << 12 }>,
     pub lengths: Lengths,
 }

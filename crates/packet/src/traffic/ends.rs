@@ -2,6 +2,7 @@
 //! overlay here, and shows the streams to the core.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::num::NonZeroU8;
 
 use neap_core::{FlowId, FlowSent, NodeId, PathLabel, Span, StreamCount, StreamId, Time};
@@ -56,6 +57,24 @@ impl Traffic {
         self.flows.sent((dest, flow)).filter(|_| !may_expire && !(dest, flow).is_bucket())
     }
 
+    /// The flows that have sent within that time: each one's far node, and its outer source and destination. Those of ICMP
+    /// errors are left out, as an error may bear the address of a machine that its packet never reached.
+    pub fn data_flows_within(&self, now: Time, within: Span) -> Vec<(NodeId, [IpAddr; 2])> {
+        let mut flows = Vec::new();
+        self.flows.remembered(
+            now,
+            |key, _| !key.is_bucket(),
+            |(dest, flow), entry, _| {
+                let is_error = matches!(entry.label.tuple.protocol, icmp::ICMP | icmp::ICMP_V6)
+                    && self.ends.error_flows.silence(now, flow.digest()) <= within;
+                if now - entry.last_packet() <= within && !is_error {
+                    flows.push((dest, entry.label.outer_addresses()));
+                }
+            },
+        );
+        flows
+    }
+
     pub fn flow_silence(&self, now: Time, digest: u16) -> Span {
         self.ends.arrived_flows.silence(now, digest)
     }
@@ -80,6 +99,9 @@ impl Recorder {
         let may_expire = packet.ttl() < LEAST_TTL;
         let path = if may_expire { PathLabel::UNKNOWN } else { placed.path.label() };
         let id = StreamId { path, priority: placed.class.priority() };
+        if icmp::is_error(packet) {
+            self.traffic.ends.error_flows.note(now, placed.flow.digest());
+        }
         if may_expire {
             self.traffic.ends.low_ttl_flows.note(now, placed.flow.digest());
         } else if !self.sent.count(now, (placed.dest, id), packet) {
