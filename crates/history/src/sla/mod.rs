@@ -52,6 +52,8 @@ struct Written {
     pruned: Option<i64>,
     /// The hours that may need a new summary.
     changed: BTreeSet<i64>,
+    /// Whether this run has put any minute in its hour's file.
+    has_filed: bool,
     /// The files that minutes with traffic have moved to from `open`.
     unflushed: BTreeSet<PathBuf>,
 }
@@ -144,14 +146,16 @@ impl Store {
             } else {
                 self.recent.lock().drop_frame(kept);
                 written.changed.insert(hour);
+                written.has_filed = true;
                 let has_traffic = records(&frame).any(|it| it.totals.rows > 0);
                 written.unflushed.extend(has_traffic.then(|| files.minutes(hour)));
             }
         }
         let mut recent = self.recent.lock().clone();
         recent.give_up(true);
-        // An idle node writes only once a minute.
-        let open = recent.open.into_values().filter(|it| ends || !it.totals.sites.is_empty());
+        // An idle node writes only once a minute. If it lost its first, it would seem to have lost its disk.
+        let is_wanted = ends || !written.has_filed;
+        let open = recent.open.into_values().filter(|it| is_wanted || !it.totals.sites.is_empty());
         files.replace(
             &files.open(),
             &Vec::from_iter(open.flat_map(|it| Arc::unwrap_or_clone(it).bounded_frame(recent.mark))),

@@ -190,6 +190,20 @@ fn a_node_that_is_new_in_the_span_casts_no_doubt() {
 }
 
 #[test]
+fn nor_does_one_that_crashes_in_its_first_minute_before_it_has_had_traffic() {
+    let mut network = Network::new(HUB, &[(1, HUB), (2, HUB), (3, HUB)]);
+    (1..=HUB).for_each(|node| network[node].sla_dir = Some(tempfile::tempdir().unwrap()));
+    network.start_all();
+    network.run_for(Span::secs(12));
+    network.crash(1);
+    network.start(1);
+    network.run_for(Span::secs(30));
+    let query = Query { since: Some(wall(Time(0))), ..Query::default() };
+    let job = network.spawn(HUB, move |daemon| neap_cli::fleet_sla::gather(daemon, &query, &|_, _| {}));
+    assert_eq!(network.finish(job).unwrap().unheard, [""; 0]);
+}
+
+#[test]
 fn the_minutes_of_a_wrong_clock_prove_nothing_even_after_it_has_been_set() {
     for seconds in [120, -120, 20, 3600] {
         let mut star = Star::new();
