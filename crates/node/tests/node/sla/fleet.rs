@@ -160,6 +160,7 @@ fn all_nodes_are_heard_though_their_answers_share_one_long_tunnel() {
     network.run_for(Span::secs(5));
     let all = report(&mut network, None);
     assert_eq!((all.rows.len(), all.why_unheard), (500 * (LEAVES + 2), [].into()));
+    assert_eq!(network.status(2).counters.protocol.overflows, 0);
 }
 
 #[test]
