@@ -19,11 +19,12 @@ fn fleet() -> Fleet {
     fleet
 }
 
+/// Gives the packets that entered the overlay. A host that has only just joined may have no route for the first.
 fn send_for(fleet: &mut Fleet, span: Span) -> u64 {
     let stream = fleet.stream(MEMBER, FAR);
     fleet.network.run_for(span);
     fleet.network[stream].next = neap_core::Time::NEVER;
-    fleet.network[stream].sent.len() as u64
+    (fleet.network[stream].sent.len() - fleet.network[stream].errors) as u64
 }
 
 /// It is of the time after the nodes' restarts.
