@@ -190,7 +190,8 @@ impl Underlay {
             world.first_gap(2000, 0).is_none() && self.is_noticed(&world)
         });
         assert_eq!(world.first_gap(2000, 5), None, "{case}");
-        if has_kernel {
+        // Lost batches can pass for congestion, after which the daemon keeps the tunnel for 30 s.
+        if has_kernel && self.fault != Fault::LosesBatches {
             world.until_the_kernel_relays();
         }
     }
