@@ -52,6 +52,11 @@ impl Step {
         (self.has_agreed.is_ok() && !self.to_send.is_empty()).then_some(message.path)
     }
 
+    /// Whether its message has come by a line that the tunnel must leave to metered ones.
+    pub fn came_by_metered_line(&self) -> bool {
+        self.received.as_ref().is_some_and(|(message, _)| self.locator.is_for_metered(&message.path))
+    }
+
     /// Does the costly part. Call it once, and then [`Dialer::finish`].
     pub fn run(&mut self) {
         let Self { now, handshaker, locator, to_send, .. } = self;

@@ -305,6 +305,10 @@ impl Handshaker {
         if self.owes_dial {
             self.dial(now, locator, transmit);
         }
+        // It is refused, but is no forgery.
+        if locator.is_for_metered(&message.path) {
+            return Ok(false);
+        }
         let is_foreign = locator.is_held_against(now, &message.path);
         let is_parallel = locator.may_be_parallel(&message.path)
             || self.far_end.is_some_and(|it| it.is_sibling_of(message.sender()));

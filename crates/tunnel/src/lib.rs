@@ -37,7 +37,7 @@ pub use self::counter_span::CounterSpan;
 pub use self::dialer::{Dialer, Step};
 pub use self::handshake::{Evidence, Handshake, HandshakeGuard, Identity, MacFilter, Vetted};
 pub use self::hop::{HopAgreement, HopCipher, HopKey, Hops, frame_hop, hop_front};
-pub use self::lines::{Lines, LinesByAddress, MeteredLines};
+pub use self::lines::{Lines, LinesByAddress, reserved_lines};
 pub use self::locator::{Locator, Verdict, is_private};
 pub use self::lookup::Lookup;
 pub use self::message::{MOST_OVERHEAD, Refused, SEAL, begin_frame, end_frame, frame, link_of, room};

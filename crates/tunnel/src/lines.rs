@@ -1,11 +1,11 @@
 //! Keeps the tunnels that are not metered off the lines of those that are.
 //!
-//! A *line* is a device of the host's, and an address belongs to the line that has it. When a line fails, its routes go,
-//! and the kernel sends its address's datagrams by any other. With masquerading they even arrive. So a tunnel that is not
-//! metered names its own line in every datagram, which leaves no moment in which a change of routes could lead it astray.
+//! A *line* is a device of the host's. When one fails, its routes go, and the kernel sends its tunnels' datagrams by any
+//! other. With masquerading they even arrive. So a tunnel that is not metered names, in every datagram, the line by which
+//! its peer is heard. That leaves no moment in which a change of routes could lead it astray.
 //!
 //! A hub has its metered tunnels on the same line as all others, because the bill is for their far ends. So a line counts
-//! as *reserved* only if a metered tunnel is bound to it, and no other tunnel is.
+//! as *reserved* only if a metered tunnel is bound to it, and no other tunnel is. Without one, nothing here has any effect.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv6Addr;
@@ -17,72 +17,51 @@ use crate::Locator;
 /// The index of a device.
 pub type Line = NonZero<u32>;
 
-/// The line of each of the host's addresses. One on `lo` or on a dummy has none, as it may leave by any.
+/// The line of each of the host's addresses. One on `lo` or on a dummy has none.
 pub type LinesByAddress = BTreeMap<Ipv6Addr, Line>;
-
-/// Where a host's metered tunnels run.
-#[derive(Default)]
-pub struct MeteredLines {
-    /// Their lines. `None` stands for those that are not known.
-    used: BTreeSet<Option<Line>>,
-    reserved: BTreeSet<Line>,
-}
 
 /// What one built-in tunnel knows of the host's lines.
 #[derive(Clone, Default)]
 pub struct Lines {
     pub by_address: Arc<LinesByAddress>,
     /// It is empty for a tunnel that is metered itself.
-    pub metered: Arc<MeteredLines>,
+    pub reserved: Arc<BTreeSet<Line>>,
     /// What the metered tunnels to the same peer are bound to: a line, and perhaps only one of its addresses.
     pub siblings: Vec<(Line, Option<Ipv6Addr>)>,
 }
 
-impl MeteredLines {
-    /// Takes all of a host's tunnels, each with whether it is metered. An `interface` tunnel has no locator.
-    pub fn of<'a>(
-        tunnels: impl Iterator<Item = (Option<&'a Locator>, bool)>,
-        by_address: &LinesByAddress,
-    ) -> Self {
-        let (mut lines, mut shared) = (Self::default(), BTreeSet::new());
-        for (locator, is_metered) in tunnels {
-            let bound = locator.and_then(|it| it.bound_line(by_address)).map(|(line, _)| line);
-            if is_metered {
-                lines.used.insert(bound.or_else(|| by_address.get(&locator?.source()?).copied()));
-                lines.reserved.extend(bound);
-            } else {
-                shared.extend(bound);
-            }
-        }
-        lines.reserved.retain(|line| !shared.contains(line));
-        lines
+/// Takes all of a host's built-in tunnels, each with whether it is metered.
+pub fn reserved_lines<'a>(
+    tunnels: impl Iterator<Item = (&'a Locator, bool)>,
+    by_address: &LinesByAddress,
+) -> BTreeSet<Line> {
+    let mut bound = [BTreeSet::new(), BTreeSet::new()];
+    for (locator, is_metered) in tunnels {
+        bound[usize::from(is_metered)].extend(locator.bound_line(by_address).map(|(line, _)| line));
     }
+    let [to_others, to_metered] = &bound;
+    to_metered - to_others
 }
 
 impl Lines {
-    pub(super) fn of(&self, address: Option<Ipv6Addr>) -> Option<Line> {
+    fn of(&self, address: Option<Ipv6Addr>) -> Option<Line> {
         self.by_address.get(&address?).copied()
     }
 
-    pub(super) fn has_reserved(&self) -> bool {
-        !self.metered.reserved.is_empty()
+    /// Whether the host is known to have this line beside a reserved one. A device that has only just been made may yet
+    /// turn out to be reserved.
+    pub(super) fn is_beside_reserved(&self, line: Line) -> bool {
+        !self.reserved.is_empty()
+            && !self.reserved.contains(&line)
+            && self.by_address.values().any(|&it| it == line)
     }
 
-    /// Whether a tunnel on this line must name it. One without `bind` may answer by another line than it was called on, so
-    /// only a reserved line takes that freedom from it.
-    pub(super) fn must_keep_to(&self, line: Line, is_bound: bool) -> bool {
-        let MeteredLines { used, reserved } = &*self.metered;
-        if is_bound { used.iter().any(|&it| it != Some(line)) } else { reserved.iter().any(|&it| it != line) }
-    }
-
-    /// Whether a tunnel without `bind`, which has last been on the `former` line, must not take this address. A tunnel to
-    /// another peer that knows no other line may stay, since that may be all that the host has.
-    pub(super) fn forbids(&self, address: Option<Ipv6Addr>, former: Option<Line>) -> bool {
-        let Some(line) = self.of(address).filter(|it| self.metered.reserved.contains(it)) else {
-            return false;
-        };
+    /// Whether a tunnel must not run on this line from this address. It may if nothing shows that it belongs elsewhere,
+    /// since that line may be all that the host has.
+    pub(super) fn forbids(&self, line: Option<Line>, address: Option<Ipv6Addr>, has_own_line: bool) -> bool {
+        let Some(line) = line.filter(|it| self.reserved.contains(it)) else { return false };
         let is_siblings =
             |&(its, only): &(Line, Option<_>)| its == line && (only.is_none() || only == address);
-        former.is_some_and(|it| it != line) || self.siblings.iter().any(is_siblings)
+        has_own_line || self.of(address).is_some_and(|it| it != line) || self.siblings.iter().any(is_siblings)
     }
 }

@@ -64,8 +64,9 @@ struct Found {
     /// As datagrams arrive, and as ours leave.
     inward: Path,
     outward: Path,
-    /// The line that has, or last had, the address that they arrive at.
+    /// The line that ours may have to name, and the one by which the peer's last came.
     line: Option<Line>,
+    heard_by: Option<Line>,
     /// Whether the host still has the address that they leave from. It is `None` for one that it has never listed.
     has_source: Option<bool>,
     /// When the kernel was last asked which source it prefers, if that was ours when the path was taken.
@@ -97,6 +98,8 @@ pub struct Locator {
     pub spare: Option<u8>,
     /// Whether the link is in an epoch.
     pub up: bool,
+    /// It has been up on another line than those of the metered tunnels, in this run or an earlier one.
+    pub has_own_line: bool,
     lines: Lines,
     found: Option<Found>,
     /// For how long a path on which the peer has not been heard is kept while it is heard on another.
@@ -133,6 +136,7 @@ impl Locator {
             parallel: None,
             spare: None,
             up: false,
+            has_own_line: false,
             lines: Lines::default(),
             found: None,
             insists_for: FOLLOWS_WITHIN,
@@ -161,7 +165,9 @@ impl Locator {
 
     /// How our datagrams leave.
     pub fn path(&self) -> Option<Path> {
-        let Found { outward, has_source, line, .. } = self.found.filter(|_| self.is_ready())?;
+        let is_allowed = |it: &Found| !self.is_for_metered(&Path { device: it.line, ..it.inward });
+        let Found { outward, has_source, line, .. } =
+            self.found.filter(|it| self.is_ready() && is_allowed(it))?;
         Some(Path {
             device: self.device_for(line),
             local: outward.local.filter(|_| has_source != Some(false)),
@@ -169,15 +175,18 @@ impl Locator {
         })
     }
 
-    /// The device that datagrams must name, if their source belongs to this line.
+    /// The device that datagrams must name, if the peer is heard by this line.
     fn device_for(&self, line: Option<Line>) -> Option<Line> {
-        self.device.or(line.filter(|&it| self.lines.must_keep_to(it, self.bind.is_some())))
+        self.device.or(line.filter(|_| !self.lines.reserved.is_empty()))
     }
 
-    /// Says whether the path has changed.
+    /// Also takes the line by which the peer was last heard. Says whether the path has changed.
     pub fn set_lines(&mut self, lines: Lines) -> bool {
         let before = self.path();
-        self.found.iter_mut().for_each(|found| found.line = lines.of(found.inward.local).or(found.line));
+        if let Some(found) = &mut self.found {
+            found.line = found.heard_by;
+            self.has_own_line |= self.up && found.line.is_some_and(|it| lines.is_beside_reserved(it));
+        }
         self.lines = lines;
         self.path() != before
     }
@@ -188,16 +197,9 @@ impl Locator {
         Some((self.device.or_else(|| by_address.get(&address?).copied())?, address))
     }
 
-    /// Whether this address of the host's is on a line that the tunnel must leave to metered ones.
-    fn is_for_metered(&self, local: impl FnOnce() -> Option<Ipv6Addr>) -> bool {
-        self.bind.is_none()
-            && self.lines.has_reserved()
-            && self.lines.forbids(local(), self.found.and_then(|it| it.line))
-    }
-
-    /// Whether the host's routes lead to the peer only by such a line.
-    pub fn is_routed_by_metered_line(&self) -> bool {
-        self.addresses().next().is_some_and(|remote| self.is_for_metered(|| usual_source(remote)))
+    /// Whether a datagram has come by a line that the tunnel must leave to metered ones.
+    pub(super) fn is_for_metered(&self, path: &Path) -> bool {
+        self.lines.forbids(path.device, path.local, self.has_own_line)
     }
 
     /// Leaves the choice of a source to the kernel while the host no longer `has` the address that the peer called, so
@@ -255,7 +257,7 @@ impl Locator {
         };
         let local = self.scouting.poll(now, self.parallel.as_ref()?, seat, can_afford)?;
         self.may_have_scouted |= Some(local) != self.home;
-        Some(self.reply(&Path { local: Some(local), ..Path::to(seat.remote, LISTENING) }))
+        Some(Path { local: Some(local), ..Path::to(seat.remote, LISTENING) })
     }
 
     /// A path to another of the peer's addresses, if it is time to try that. Parallel tunnels have one address each.
@@ -270,7 +272,7 @@ impl Locator {
         let others = others.filter(|it| {
             it.ip() != present.remote.ip() && local.is_none_or(|local| is_same_family(local, *it.ip()))
         });
-        let path = |remote| Path { remote, local, ..present };
+        let path = |remote| Path { remote, local, device: self.device, ..present };
         self.race.poll(now, least_round_trip.filter(|_| self.up), || others.map(path).collect(), can_afford)
     }
 
@@ -313,11 +315,11 @@ impl Locator {
     /// Whether the configuration lets this tunnel take the path that a datagram came by.
     pub fn admits(&self, path: &Path) -> bool {
         let bound = match self.bind {
-            None => !self.is_for_metered(|| path.local),
+            None => true,
             Some(Bind::Address(_)) => path.local == self.bound_address(),
             Some(Bind::Device(_)) => self.device.is_some() && path.device == self.device,
         };
-        bound && !self.is_anothers(path.remote)
+        bound && !self.is_anothers(path.remote) && !self.is_for_metered(path)
     }
 
     /// Whether only a parallel tunnel may take this address of the peer's.
@@ -327,7 +329,7 @@ impl Locator {
 
     /// The way back for a datagram, from the address that it came to.
     pub fn reply(&self, path: &Path) -> Path {
-        Path { device: self.device_for(self.lines.of(path.local)), ..*path }
+        Path { device: self.device_for(path.device), ..*path }
     }
 
     pub fn is_quiet(&self, now: Time) -> bool {
@@ -385,9 +387,9 @@ impl Locator {
         if !self.admits(path) {
             return Verdict::Ignore;
         }
-        let (held, path) = (self.held(at), Path { device: None, ..*path });
+        let (held, line, path) = (self.held(at), path.device, Path { device: None, ..*path });
         if let Some(found) = self.found.as_mut().filter(|found| found.inward == path) {
-            (found.heard, found.keys) = (found.heard.max(at), Some(keys));
+            (found.heard, found.keys, found.heard_by) = (found.heard.max(at), Some(keys), line);
             found.is_new &= !up;
             return Verdict::Stay;
         }
@@ -446,6 +448,7 @@ impl Locator {
         if let Some(found) = self.found.as_mut().filter(|found| found.inward == inward && fallback.is_none())
         {
             (found.since, found.heard, found.is_new) = (now, now, true);
+            (found.line, found.heard_by) = (path.device, path.device);
             return;
         }
         // A caller that leaves from where the routing table would have it goes on following that table.
@@ -463,7 +466,8 @@ impl Locator {
         self.found = Some(Found {
             inward,
             outward,
-            line: self.lines.of(inward.local),
+            line: path.device,
+            heard_by: path.device,
             has_source: None,
             preference_checked: (may_scout && is_preferred()).then_some(now),
             since: now,
@@ -523,7 +527,7 @@ impl Locator {
             .flat_map(Parallel::others)
             .filter_map(|it| it.source);
         for remote in self.addresses().filter(|_| self.is_ready()) {
-            let from = |local, socket| self.reply(&Path { remote, local, device: None, socket });
+            let from = |local, socket| Path { remote, local, device: self.device, socket };
             let sources = self.sources(remote);
             usual.extend(sources.iter().map(|&local| from(local, LISTENING)));
             if let Some(socket) = self.spare.filter(|_| afresh && self.lists(remote)) {
@@ -535,11 +539,6 @@ impl Locator {
                 let locals = sources.iter().copied().take(1).chain(shared.map(Some));
                 spare.extend(locals.map(|local| from(local, socket)));
             }
-        }
-        for paths in [&mut usual, &mut spare] {
-            let source =
-                |it: &Path| it.local.or_else(|| usual_source(it.remote).filter(|_| it.device.is_none()));
-            paths.retain(|it| !self.is_for_metered(|| source(it)));
         }
         if afresh_since.is_some_and(|first| SPARE_FIRST.contains(&(nth - first))) && !spare.is_empty() {
             return Some(spare[0]);

@@ -142,6 +142,8 @@ fn lose_the_wired_line(bind: Option<&str>, far: usize) {
         "metered = true\n[[class]]\nname = 'backup'\nmatch = [{ ports = [5300] }]\nmetered = 'never'\n";
     fs::write(world.path(1, "toml"), world.read(1, "toml") + rules).unwrap();
     world.befriend_from(far, 1, None, &format!("192.168.2{far}.7"));
+    let state = world.path(1, "state").display().to_string();
+    fs::write(world.path(1, "toml"), world.read(1, "toml").replace("/dev/null/unwritable", &state)).unwrap();
     [1, 3, 4].into_iter().for_each(|node| world.start(node));
     world.converge();
     let are_up =
@@ -163,6 +165,13 @@ fn lose_the_wired_line(bind: Option<&str>, far: usize) {
     });
     assert_eq!(arrived.iter().filter(|it| dead.contains(it)).count(), 0, "they crossed the mobile line");
     assert!(arrived[0] < dead.start && arrived.last() > Some(&dead.end));
+
+    world.run(1, "ip link set to2 down");
+    world.signal(1, Signal::SIGTERM);
+    assert!(world.reap(1));
+    fs::remove_file(world.path(1, "log")).unwrap();
+    world.start(1);
+    world.until("the next daemon keeps it down too", || world.read(1, "log").contains("stays down"));
 }
 
 #[test]
@@ -178,4 +187,38 @@ fn nor_does_one_without_bind() {
 #[test]
 fn nor_one_to_another_peer() {
     lose_the_wired_line(None, 4);
+}
+
+/// Gives node 1 a metered tunnel with this `bind` to a node that is not there.
+fn add_metered_tunnel(world: &World, bind: &str) {
+    world.befriend_from(1, 2, Some("192.0.2.2"), bind);
+    fs::write(world.path(1, "toml"), world.read(1, "toml") + "metered = true\n").unwrap();
+}
+
+#[test]
+fn beside_a_metered_line_a_tunnel_may_still_be_bound_to_an_address_that_is_not_on_its_uplink() {
+    let mut world = World::routed();
+    world.run(1, "ip link add lan up type veth peer name mobile && ip link set mobile up");
+    world.run(1, "ip address add 192.168.50.1/24 dev lan && ip address add 192.168.99.1/24 dev mobile");
+    world.run(2, "ip route add 192.168.50.0/24 via 192.168.12.1");
+    world.befriend_from(1, 3, Some("192.168.23.3"), "192.168.50.1");
+    add_metered_tunnel(&world, "mobile");
+    world.befriend(3, 1, None);
+    [1, 3].into_iter().for_each(|node| world.start(node));
+    world.until_pinged(1, 3);
+}
+
+#[test]
+fn a_tunnel_that_shares_the_hosts_only_line_with_a_metered_one_returns_after_a_redial() {
+    let mut world = World::routed();
+    world.befriend(1, 3, Some("192.168.23.3"));
+    add_metered_tunnel(&world, "to2");
+    world.befriend(3, 1, None);
+    [1, 3].into_iter().for_each(|node| world.start(node));
+    world.until_pinged(1, 3);
+    world.run(1, "ip link del to2");
+    world.plug(1, 2);
+    world.run(2, "ip address add 192.168.13.2/24 dev to1");
+    world.run(1, "ip address add 192.168.13.1/24 dev to2 && ip route add default via 192.168.13.2");
+    world.until_up_at(3, &["192.168.13.1"]);
 }

@@ -179,7 +179,8 @@ impl Peers {
             PeerKind::Encrypted { endpoint, bind, .. } => {
                 let guard =
                     self.handshake_guard.as_ref().expect("a configuration with encrypted peers has a key");
-                let locator = Locator::new(endpoint.clone(), bind.clone());
+                let mut locator = Locator::new(endpoint.clone(), bind.clone());
+                locator.has_own_line = self.saved.peers.get(&config.name).is_some_and(|it| it.has_own_line);
                 Way::Encrypted(Dialer::new(now, guard, link, &config.kind.keys(), locator).into())
             }
         };

@@ -97,6 +97,7 @@ impl Peers {
     /// Runs the dialers' timers. Says whether a tunnel has moved to a spare port.
     pub(super) fn tend_dialers(&mut self, cx: &mut Context, now: Time, overlay: &impl Overlay) -> bool {
         self.keep_off_metered_lines(&cx.router);
+        self.remember_own_lines(cx);
         self.share_out_addresses(cx, now, overlay);
         let spare = self.spare.renew(now, &cx.plane, self.peers.iter().filter_map(|peer| peer.dialer()));
         let (mut took_spare, addresses) = (false, cx.plane.host_addresses.load_full());
@@ -110,15 +111,7 @@ impl Peers {
                 | dialer.locator.check_source(|it| addresses.contains(&it));
             let wants_to_dial = dialer.wants_to_dial(now, cx.config.encryption.rekey);
             took_spare |= was_homing && !up && !dialer.locator.is_homing();
-            let why = dialer.locator.unresolved.as_ref().filter(|_| resolved).cloned();
-            if wants_to_dial || up {
-                let is_kept_down = !up && dialer.locator.is_routed_by_metered_line();
-                if !std::mem::replace(&mut peer.is_kept_off_metered_line, is_kept_down) && is_kept_down {
-                    let why = "a metered tunnel is bound to the line that leads there; `bind` this one to allow that";
-                    cx.log.link(now, format_args!("{}: stays down, as {why}", Plain(&peer.name)));
-                }
-            }
-            if let Some(why) = why {
+            if let Some(why) = dialer.locator.unresolved.as_ref().filter(|_| resolved).cloned() {
                 cx.log.link(now, format_args!("{}: no address for its endpoint: {why}", Plain(&peer.name)));
             }
             if has_moved {

@@ -187,7 +187,7 @@ impl Peers {
         let Some((link, dialer)) = self.dialer_of(party) else { return Ok(()) };
         dialer.locator.up = cx.is_up(link);
         let was_named = dialer.duplicate(now).is_some();
-        let answered = step.answered();
+        let (answered, came_by_metered_line) = (step.answered(), step.came_by_metered_line());
         let agreed = dialer.finish(now, &mut sender(&mut cx.out, link), step)?;
         if let Some(address) = dialer.duplicate(now).filter(|_| !was_named).map(unmapped) {
             let name = Plain(&self.get(link).name);
@@ -197,6 +197,9 @@ impl Peers {
                 now,
                 format_args!("{name}: turning away a duplicate at {address} with the same key; {remedy}"),
             );
+        }
+        if came_by_metered_line && !cx.is_up(link) {
+            self.note_kept_off_metered_line(cx, now, link);
         }
         if let Some(path) = answered {
             self.note_call(now, overlay, link, &path);

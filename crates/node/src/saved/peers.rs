@@ -47,6 +47,9 @@ pub struct KnownPeer {
     /// It was undrained while its neighbour's id was not known, so the change log has yet to say that.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub unlogged_undrain: bool,
+    /// It has been up on another line than those to which metered tunnels are bound, and so keeps off these.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_own_line: bool,
 }
 
 impl KnownPeer {
