@@ -107,6 +107,8 @@ pub struct Subnets {
     dead: BTreeSet<IpNet>,
     /// Those of `listed` that are not the host's own addresses, so that it must forward their packets.
     listed_beyond: BTreeSet<IpNet>,
+    /// Those of them that the host has no route to, other than the one in `announce_table`.
+    listed_routeless: BTreeSet<IpNet>,
     /// The parts of suspended networks for which the kernel still uses a route that has no carrier.
     pub stranded: BTreeSet<IpNet>,
     /// The parts of the announced networks that the host has a way to.
@@ -249,8 +251,37 @@ impl Subnets {
         // No notice tells of the end of such a table, so it is looked for at every chance.
         self.changed = !by_full_table.is_empty();
         self.review_announce(&routes, &by_full_table, interfaces);
+        self.find_routeless(netlink, config, device, is_own)?;
         self.review_table(&routes, config, interfaces);
         self.find_stranded(&routes);
+        Ok(())
+    }
+
+    /// A route in `announce_table` forwards nothing unless a rule leads there. The main table may be too large to mirror for
+    /// networks that come and go, so the kernel is asked for each one's first address.
+    ///
+    /// Until a prefix is announced here, the answer may be the overlay's route to another gateway. So this looks at what the
+    /// last review has listed. It leaves out single addresses, which the mark would make this node give up to that gateway.
+    fn find_routeless(
+        &mut self,
+        netlink: &mut Netlink,
+        config: &Config,
+        device: u32,
+        is_own: impl Fn(IpNet) -> bool,
+    ) -> io::Result<()> {
+        let is_way = |route: &Route| !is_default(route.prefix) && route.interface != Some(device);
+        let mut routeless = self.listed_beyond.clone();
+        routeless.retain(|network| network.prefix_len() < network.max_prefix_len());
+        routeless.retain(|network| {
+            !network.hosts().take(1).any(|first| self.mirror.look_up(netlink, first).iter().any(is_way))
+        });
+        if let Some(table) = config.announce_table
+            && !routeless.is_empty()
+            && rules::lookups(netlink, config, is_own)?.contains(&table)
+        {
+            routeless.clear();
+        }
+        self.listed_routeless = routeless;
         Ok(())
     }
 
@@ -322,6 +353,7 @@ impl Subnets {
             routes.iter().filter(|it| self.scope.lists(&it.0) && it.0.interface == Some(LOOPBACK));
         let own = by_loopback.map(|it| it.0.prefix).chain(interfaces.local_addresses().map(IpNet::from));
         self.listed_beyond = &self.listed - &own.collect();
+        self.listed_routeless.retain(|network| self.listed_beyond.contains(network));
 
         let Some(table) = config.announce_table else { return };
         let left_out = live.len() - self.listed.len();
@@ -360,7 +392,7 @@ impl Subnets {
         let forwards = [false, true].map(|is_ipv4| settings::forwards(&config.device, is_ipv4));
         let forwarded = self.ways.forwarded().chain(self.listed_beyond.iter().copied());
         let dead_ends = forwarded.filter(|it| !forwards[usize::from(it.addr().is_ipv4())]);
-        self.ways.wayless.iter().copied().chain(dead_ends).collect()
+        self.ways.wayless.iter().chain(&self.listed_routeless).copied().chain(dead_ends).collect()
     }
 
     /// What the node announces. `config` is that of the last refresh.

@@ -197,5 +197,13 @@ fn so_does_one_whose_host_does_not_forward() {
     world.until("the sender knows", || !world.status(1).unwrap().undelivered.is_empty());
     assert!(world.attempt(1, "ping -c1 -w5 10.60.0.1").is_ok());
     world.run(2, "sysctl -qw net.ipv4.ip_forward=1");
-    world.until("all is well", || !world.neap(1, "map").contains("no way"));
+    let is_well = || !world.neap(1, "map").contains("no way");
+    world.until("all is well", is_well);
+
+    world.run(2, "ip route add 10.64.0.0/24 via 10.60.0.9 table 100");
+    world.until("a table that no rule leads to is no way", || {
+        world.neap(1, "map").contains("no way to 10.64.0.0/24\n")
+    });
+    world.run(2, "ip rule add iif neap0 lookup 100");
+    world.until("with a rule it is", is_well);
 }
