@@ -17,7 +17,7 @@ use crate::inquiry::{Inquiry, Question, READ_EVERY};
 use crate::roll::Roll;
 use crate::seat::Seat;
 
-/// A request that is still undecided after this long is refused for now, so that its claim holds up no other gateway.
+/// A request that is still undecided after this long is refused for now, so that no claim or answer outlives its reasons.
 const DECIDED_WITHIN: Span = Span::secs(4);
 /// So many claims fit a page.
 pub(crate) const MOST_PETITIONS: usize = 256;
@@ -85,11 +85,18 @@ impl Petition {
     /// A seat that a server has asked for, or has given back, is confirmed only once the disk has that.
     fn answer(&self, roll: &mut Roll, reply: Reply) -> Stage {
         match (&self.request, &reply) {
-            (Request::Seek { .. }, Reply::Seated(seat)) => _ = roll.enter(seat),
-            (Request::Seek { lost: Some(_), .. }, Reply::NoSeat { .. }) => {}
-            _ => return Stage::Done(reply),
+            (Request::Seek { .. }, Reply::Seated(seat)) => {
+                roll.enter(seat);
+                let revision = roll.revision();
+                // The place is held from now on, which the other gateways must hear even if the server has only just asked.
+                roll.revise(seat.id);
+                Stage::Saving(reply, revision)
+            }
+            (Request::Seek { lost: Some(_), .. }, Reply::NoSeat { .. }) => {
+                Stage::Saving(reply, roll.revision())
+            }
+            _ => Stage::Done(reply),
         }
-        Stage::Saving(reply, roll.revision())
     }
 }
 
@@ -179,9 +186,9 @@ impl Desk {
             (Stage::Saving(_, wanted), _) if is_overdue && *wanted > self.stored => {
                 return refuse(Refusal::Unsaved);
             }
+            _ if is_overdue => return refuse(Refusal::CatchingUp),
             (Stage::Saving(..) | Stage::Done(_), _) => return None,
             (_, Err(why)) => return refuse(why),
-            _ if is_overdue => return refuse(Refusal::CatchingUp),
             (_, Ok(pool)) => pool,
         };
         let has_listened = self.inquiry.has_listened(now, roll, pool);
@@ -192,7 +199,7 @@ impl Desk {
             return None;
         }
         let rival = self.inquiry.rival(pool, it.request.pass().name_digest);
-        Some(match (gate.judge(roll, pool, &it.request), &it.stage) {
+        Some(match (gate.judge(roll, pool, &it.request, has_listened), &it.stage) {
             (Verdict::Certain(reply), _) => it.answer(roll, reply),
             (Verdict::Likely(Reply::Refused(_)) | Verdict::Admit, _)
                 if !it.is_keep() && !self.inquiry.has_caught_up(now, roll, pool) =>

@@ -32,22 +32,31 @@ pub(crate) enum Verdict {
 }
 
 impl Gate<'_> {
-    /// The request must be authentic, and this node a gateway of its pool.
-    pub(crate) fn judge(&self, roll: &mut Roll, pool: &Pool, request: &Request) -> Verdict {
+    /// The request must be authentic, and this node a gateway of its pool. See
+    /// [`has_listened`](crate::inquiry::Inquiry::has_listened).
+    pub(crate) fn judge(
+        &self,
+        roll: &mut Roll,
+        pool: &Pool,
+        request: &Request,
+        has_listened: bool,
+    ) -> Verdict {
         let (policy, pass) = (roll.policy.clone(), request.pass());
         let refuse = |why| Verdict::Likely(Reply::Refused(why));
         // Blocks and their keys are only ever added, so such a seat was given under a later policy.
         if request.seat().is_some_and(|it| it.given_in(&policy).is_none()) {
             return Verdict::Certain(Reply::Refused(Refusal::CatchingUp));
         }
+        let stands =
+            matches!(request, Request::Keep(seat) if seat.pool(&policy).is_some() && !roll.has_ended(seat));
         // A server asks again if an answer was lost, or if it has started from an old disk.
-        let own = roll.members().filter(|it| it.pass == *pass && it.is_authentic());
-        let stands = |it: &Seat| it.pool(&policy).is_some() && !roll.has_ended(it);
-        let shown =
-            if let Request::Keep(seat) = request { stands(seat).then_some(seat.generation) } else { None };
-        let own = own.max_by_key(|it| it.generation).filter(|it| Some(it.generation) > shown).cloned();
+        let own = roll.members().filter(|it| !stands && it.pass == *pass && it.is_authentic());
+        let own = own.max_by_key(|it| it.generation).cloned();
         match (request, own) {
-            (Request::Keep(seat), _) if shown.is_some() && roll.holds(seat) => {
+            (Request::Keep(seat), _) if stands && roll.holds(seat) => {
+                if roll.is_unsure(seat.id) && !has_listened {
+                    return Verdict::Likely(Reply::Seated(seat.clone()));
+                }
                 if roll.is_name_taken(pass, Some(seat)) {
                     return Verdict::Certain(Reply::Refused(Refusal::Name));
                 }
@@ -58,7 +67,7 @@ impl Gate<'_> {
                 Verdict::Certain(Reply::Seated(seat.clone()))
             }
             (_, Some(own)) => Verdict::Likely(Reply::Seated(own)),
-            (Request::Keep(seat), None) if shown.is_none() => {
+            (Request::Keep(seat), None) if !stands => {
                 Verdict::Likely(Reply::NoSeat { is_first: self.is_first(roll, pool, Some(seat)) })
             }
             (Request::Keep(_), None) => check_room(roll, pool, pass).map_or_else(refuse, |()| Verdict::Admit),

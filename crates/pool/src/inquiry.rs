@@ -198,11 +198,13 @@ impl Inquiry {
         self.sources.iter().filter(|it| it.0.0 == pool.name).map(|it| it.1)
     }
 
-    /// Whether the pool's members have had time to call, each witness has been read since, and none has a later policy.
+    /// Whether the pool's members have had time to call, each witness has been read since, and no node that was read has a later policy.
     pub fn has_listened(&self, now: Time, roll: &Roll, pool: &Pool) -> bool {
         let Some(&Watch { listened_at, .. }) = self.watches.get(&pool.name) else { return false };
         let is_ahead = |it: &Source| it.last.iter().any(|it| it.policy_version > roll.policy.version);
-        now >= listened_at && self.witnesses(pool).all(|it| it.is_read_since(listened_at) && !is_ahead(it))
+        now >= listened_at
+            && self.witnesses(pool).all(|it| it.is_read_since(listened_at))
+            && !self.sources.values().any(is_ahead)
     }
 
     /// Whether it may give out ids. A gateway that has reached nobody since its start may be cut off from members that it has

@@ -1,7 +1,7 @@
 //! Who holds each of the pools' ids, as far as this node knows.
 //!
 //! There is one row for each id, so the node never has two holders. A row gives way to a later generation. It gives way to an
-//! earlier one only once it has been silent for the pool's `gone_after`, so that no wrong clock blocks an id for good.
+//! earlier one only once it has been silent for the pool's `gone_after`, or is [unsure](sharing), so that no wrong clock blocks an id for good.
 
 mod row;
 mod sharing;
@@ -158,9 +158,14 @@ impl Roll {
         self.changed.extend((standing(row) != stood).then_some(id));
         // The disk must not have a longer silence than is true, or a crash would cost the member its place.
         if row.is_own && (facts(row) != known || row.silent + SLACK < silent) {
-            self.revision += 1;
-            row.revised = self.revision;
+            self.revise(id);
         }
+    }
+
+    /// Has the row saved, and read by the other gateways.
+    pub(crate) fn revise(&mut self, id: NodeId) {
+        self.revision += 1;
+        self.rows.entry(id).and_modify(|row| row.revised = self.revision);
     }
 
     /// The ids whose holders may have come, gone or changed since this was last asked.
@@ -241,6 +246,11 @@ impl Roll {
     /// Whether the seat is that of its id's present holder.
     pub(crate) fn holds(&self, seat: &Seat) -> bool {
         self.rows.get(&seat.id).is_some_and(|it| it.is_present() && it.is_for(seat))
+    }
+
+    /// Whether this node has had no news of the id since it was started or paused.
+    pub(crate) fn is_unsure(&self, id: NodeId) -> bool {
+        self.rows.get(&id).is_some_and(|it| it.is_unsure)
     }
 
     /// Whether the pass has a row, whatever has become of that seat.

@@ -98,7 +98,7 @@ impl Roll {
         let is_alive = !told.is_gone() && !told.is_unsure;
         let gives_way = match told.generation > row.generation {
             true => is_alive || is_overruled || !row.is_present() || !told.is_gone() && !row.has_run,
-            false => is_alive && !told.has_left && !row.outranks(told.generation),
+            false => is_alive && !told.has_left && (is_overruled || !row.outranks(told.generation)),
         };
         match gives_way {
             true => self.replace(id, told),
