@@ -81,7 +81,9 @@ pub fn join(args: &Args) -> anyhow::Result<()> {
         &text(&seat.text()),
     )])?;
     // The daemon's user must be able to read it, whatever the umask. It has no secret.
-    fs::set_permissions(&args.config, Permissions::from_mode(0o644))?;
+    fs::set_permissions(&args.config, Permissions::from_mode(0o644))
+        .and_then(|()| neap_sys::disk::settle(&args.config))
+        .with_context(|| format!("cannot write {}", args.config.display()))?;
     let _ = fs::remove_file(&try_file);
     let (name, pool) = (Plain(&name), Plain(&token.invitation.pool));
     print(&format!(
