@@ -86,6 +86,16 @@ fn no_id_counts_for_a_pool_whose_address_a_node_has() {
 }
 
 #[test]
+fn the_only_gateway_can_be_revoked() {
+    let (desk, whole) = (Desk::new(), inventory(&[1], "size = 3"));
+    desk.write(&whole).unwrap();
+    let other = format!("[[node]]\nname = 'far'\npublic_key = '{}'\n", PrivateKey::new([9; 32]).public);
+    let (policy, warnings) =
+        desk.write(&whole.replace("[[pool]]", &format!("revoked = true\n{other}[[pool]]"))).unwrap();
+    assert!(policy.pools[0].gateways.is_empty() && warnings.contains("has no gateway left"), "{warnings}");
+}
+
+#[test]
 fn times_are_read_as_people_write_them() {
     for (text, seconds) in
         [("10min", 600), ("10 m", 600), (" 90S", 90), ("1h 30min", 5400), ("2d", 172_800), ("1.5h", 5400)]

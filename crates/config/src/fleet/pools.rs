@@ -106,7 +106,14 @@ impl Source<'_> {
                 .map(|it| it.0)
                 .filter(|it| !it.node.revoked)
                 .partition(|it| it.node.endpoint.is_some());
-            if callable.is_empty() {
+            let is_revoked = |it: &(&Member<'_>, _)| it.0.site == Some(site) && it.0.node.revoked;
+            // A revocation must not have to wait for a new gateway.
+            if callable.is_empty() && nodes.iter().any(is_revoked) {
+                warnings.push(format!(
+                    "the pool {} has no gateway left, so its members are cut off",
+                    Plain(&name)
+                ));
+            } else if callable.is_empty() {
                 return Err(
                     "has no relay that members could call; give one a `public_key` and an `endpoint`".into(),
                 );
@@ -179,7 +186,7 @@ fn set_aside(
         let share = usize::from(pool.size).div_ceil(sharers.max(1));
         Vec::from_iter(pool.gateways.iter().flat_map(|&it| (has(it)..share).map(move |_| it)))
     };
-    let [ample, least] = [pool.gateways.len() - 1, pool.gateways.len()].map(lacking);
+    let [ample, least] = [pool.gateways.len().saturating_sub(1), pool.gateways.len()].map(lacking);
     if least.len() > free.len() {
         let (needed, left) = (least.len(), free.len());
         return Err(format!(
