@@ -42,6 +42,11 @@ pub fn last_seat(config: &Config) -> Option<(Seat, Option<SeatEnd>)> {
     noted().or(Some((first, None)))
 }
 
+/// Whether the file is of a server that has left its pool, and so is no longer any part of the fleet.
+pub fn has_left(config: &Config) -> bool {
+    last_seat(config).is_some_and(|it| it.1 == Some(SeatEnd::Left))
+}
+
 fn note(config: &Config, end: Option<SeatEnd>) -> anyhow::Result<()> {
     let Some((path, seat)) = note_path(config).zip(config.seat.clone()) else { return Ok(()) };
     let text = serde_json::to_vec(&Note { seat, end }).expect("plain data serialises");
@@ -118,15 +123,14 @@ fn tell_manager(message: &str) {
 /// tells of. Gives nothing if the member has left, or is told to stop first.
 pub fn settings(file: Config) -> anyhow::Result<Option<Settings>> {
     // A later join that failed has replaced the key, so this comes before the check.
-    let last = last_seat(&file);
-    if last.as_ref().is_some_and(|it| it.1 == Some(SeatEnd::Left)) {
+    if has_left(&file) {
         tracing::warn!("not starting, as this server has left its pool; run `neap join` to join again");
         // A service that exits before it is ready has failed, and would be started again and again.
         tell_manager("READY=1\n");
         return Ok(None);
     }
     check(&file)?;
-    let ((last, end), key) = last.zip(file.encryption.key.clone()).expect("the check has passed");
+    let ((last, end), key) = last_seat(&file).zip(file.encryption.key.clone()).expect("the check has passed");
     let (pool, last_text) = (Plain(&last.pass.invitation.pool).to_string(), last.text());
     let last_id = last.id;
     let applicant = Applicant::with_seat(last.into(), end.is_some());

@@ -57,6 +57,7 @@ pub fn refit_guards(file: &Path) -> anyhow::Result<()> {
 fn put_back(file: &Path, occasion: Occasion) -> anyhow::Result<()> {
     // The key may be out of reach at a boot. It is needed only to find a renamed node whose file has no id.
     match Config::load(file).or_else(|_| Config::load_without_key(file)) {
+        Ok(config) if crate::member::has_left(&config) => Ok(()),
         Ok(config) => set_guards(Config::clone(&policy_file::in_force(config)), occasion),
         Err(error) => {
             if let Some(config) = last_in_force(file) {

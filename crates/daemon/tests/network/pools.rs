@@ -128,6 +128,9 @@ fn a_server_joins_leaves_and_joins_again_and_one_that_was_paused_too_long_starts
     world.leave(4);
     world.start(5);
     assert!(world.reap(5) && world.read(5, "log").contains("has left its pool"));
+    world.neap(5, "lift");
+    world.neap(5, &format!("guard --config {:?}", world.path(5, "toml")));
+    assert!(!world.run(5, "ip route show table all; nft list tables").contains("neap"));
     world.join(5, "first");
     assert!((1..=5).all(|host| !world.read(host, "log").contains(&token[20..60])));
 }
