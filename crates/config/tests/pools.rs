@@ -96,6 +96,14 @@ fn the_only_gateway_can_be_revoked() {
 }
 
 #[test]
+fn a_lost_ids_file_is_named_though_the_policy_has_the_present_ids() {
+    let (desk, inventory) = (Desk::new(), inventory(&[1], "size = 1"));
+    assert!(!desk.write(&inventory).unwrap().1.contains("is missing"));
+    fs::remove_file(desk.0.path().join("fleet.toml.ids")).unwrap();
+    assert!(desk.write(&inventory).unwrap().1.contains("fleet.toml.ids is missing"));
+}
+
+#[test]
 fn times_are_read_as_people_write_them() {
     for (text, seconds) in
         [("10min", 600), ("10 m", 600), (" 90S", 90), ("1h 30min", 5400), ("2d", 172_800), ("1.5h", 5400)]

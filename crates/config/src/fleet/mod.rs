@@ -183,6 +183,12 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
     let Fleet { configs, directed_peers, policy } =
         source.fleet(&mut ids, last.iter().flatten().next(), files, warnings)?;
 
+    if known.is_none() && !(present.is_empty() && matches!(last, Ok(None))) {
+        warnings.push(format!(
+            "{} is missing, so the ids of retired nodes and removed pools may be given out again; restore it if you can",
+            ids_file.display()
+        ));
+    }
     let is_known = |name: &str, old: &Marked| known.as_ref().is_some_and(|it| it.has_given(name, old.id));
     for (name, config) in &configs {
         let file = out.join(format!("{name}.toml"));
