@@ -81,6 +81,11 @@ impl Fetch {
         !self.is_whole() && now >= self.began + HEAD_START + SLOW_PIECE * self.pieces.len() as u64
     }
 
+    /// Whether no whole piece has come in the time that it should. The last one may be short, and does not count.
+    pub fn may_be_too_large(&self, now: Time) -> bool {
+        self.is_slow(now) && self.pieces.values().all(|it| it.len() < PolicyFrame::PIECE_BYTES)
+    }
+
     pub fn deadline(&self) -> Time {
         if self.is_whole() { Time::NEVER } else { self.ask_at }
     }

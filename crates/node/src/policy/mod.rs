@@ -9,6 +9,7 @@
 
 mod catch_up;
 mod fetch;
+mod halves;
 mod neighbour;
 mod resolver;
 mod rounds;

@@ -20,6 +20,7 @@ use neap_pool::Request;
 use neap_tunnel::{HandshakeGuard, Visit, VisitMessage};
 
 use super::fetch::{Fetch, STALLED_AFTER};
+use super::halves::{Halves, WANT_HALVES};
 use super::rounds::{ROUND, Rounds};
 use super::sending::Sending;
 use super::summary::{is_own, is_worth_fetching, piece, summary};
@@ -43,6 +44,7 @@ struct Open {
     /// The other node's policy, while that is newer and no fetch of it has begun.
     offer: Option<PolicySummary>,
     fetch: Option<Fetch>,
+    halves: Halves,
 }
 
 #[derive(Default)]
@@ -103,7 +105,11 @@ impl Open {
     }
 
     fn send(&mut self, outbox: &mut Vec<(Vec<u8>, Path)>, frame: PolicyFrame<'_>) {
-        outbox.extend(self.visit.seal(&frame.encode()).map(|it| (it, self.visit.path)));
+        self.send_bytes(outbox, &frame.encode());
+    }
+
+    fn send_bytes(&mut self, outbox: &mut Vec<(Vec<u8>, Path)>, datagram: &[u8]) {
+        outbox.extend(self.visit.seal(datagram).map(|it| (it, self.visit.path)));
     }
 }
 
@@ -141,6 +147,7 @@ impl Visits {
         let open = self.open.get_mut(&number)?;
         let datagram = open.visit.open(message)?;
         open.heard = now;
+        let datagram = open.halves.join(datagram)?;
         if let Some(frame) = open.pool.opening.take() {
             self.send(number, &frame);
             return None;
@@ -263,8 +270,8 @@ impl Visits {
 
     /// Sends a frame of the finder's, or for a pool.
     pub fn send(&mut self, visit: u8, frame: &[u8]) {
-        if let Some(Open { visit, .. }) = self.open.get_mut(&visit) {
-            self.outbox.extend(visit.seal(frame).map(|it| (it, visit.path)));
+        if let Some(open) = self.open.get_mut(&visit) {
+            open.send_bytes(&mut self.outbox, frame);
         }
     }
 
@@ -337,6 +344,7 @@ impl Visits {
                 pool: PoolTalk::default(),
                 offer: None,
                 fetch: None,
+                halves: Halves::default(),
             },
         );
     }
@@ -364,13 +372,16 @@ impl Visits {
         self.review_fetches(now, own);
         for open in self.open.values_mut() {
             if let Some(request) = open.fetch.as_mut().and_then(|it| it.poll(now)) {
+                if open.fetch.as_ref().is_some_and(|it| it.may_be_too_large(now)) {
+                    open.send_bytes(&mut self.outbox, &WANT_HALVES);
+                }
                 open.send(&mut self.outbox, request);
             }
         }
         while let Some((number, digest, index)) = self.sending.poll(now, |_| Span::ZERO) {
             let open = self.open.get_mut(&(number.0 as u8)).filter(|it| it.may_have_policy(config));
             if let Some((open, piece)) = open.zip(piece(config, digest, index)) {
-                open.send(&mut self.outbox, piece);
+                open.halves.split(piece.encode()).iter().for_each(|it| open.send_bytes(&mut self.outbox, it));
             }
         }
     }

@@ -3,6 +3,7 @@
 use neap_core::Span;
 
 use super::{FAR, Fleet, IN_AN_HOUR};
+use crate::network::length;
 
 #[test]
 fn a_member_that_was_off_while_its_gateways_were_rekeyed_finds_the_policy_at_another_node() {
@@ -70,5 +71,15 @@ fn a_member_that_is_named_like_a_tunnel_of_its_gateways_gets_its_own() {
     fleet.applied("");
     fleet.try_join(4, "node3-x", &fleet.token(1, IN_AN_HOUR)).unwrap();
     fleet.network.until("it has both gateways", |it| it.status(4).peers_up == 2);
+    fleet.until_traffic_flows(4, FAR);
+}
+
+#[test]
+fn a_member_gets_its_first_policy_over_paths_that_drop_large_datagrams() {
+    let mut fleet = Fleet::pooled(1, "size = 1");
+    fleet.inflate(100);
+    fleet.applied("");
+    [1, 2].into_iter().for_each(|gateway| fleet.network.wire(gateway, 4).drop_if(|it| length(it) > 1000));
+    fleet.join(4);
     fleet.until_traffic_flows(4, FAR);
 }
