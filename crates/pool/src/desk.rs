@@ -46,6 +46,9 @@ pub struct Desk {
     inquiry: Inquiry,
     /// The roll's latest revision that is on the disk.
     stored: u64,
+    /// The ids that it has given out and has yet to store, each with the revision. No other gateway hears of these, as it could
+    /// confirm a seat that this one then forgets.
+    unstored: BTreeMap<NodeId, u64>,
     /// It differs from run to run, as revisions begin anew.
     run: Option<u32>,
     /// Something has happened since the last [`Self::advance`].
@@ -85,18 +88,11 @@ impl Petition {
     /// A seat that a server has asked for, or has given back, is confirmed only once the disk has that.
     fn answer(&self, roll: &mut Roll, reply: Reply) -> Stage {
         match (&self.request, &reply) {
-            (Request::Seek { .. }, Reply::Seated(seat)) => {
-                roll.enter(seat);
-                let revision = roll.revision();
-                // The place is held from now on, which the other gateways must hear even if the server has only just asked.
-                roll.revise(seat.id);
-                Stage::Saving(reply, revision)
-            }
-            (Request::Seek { lost: Some(_), .. }, Reply::NoSeat { .. }) => {
-                Stage::Saving(reply, roll.revision())
-            }
-            _ => Stage::Done(reply),
+            (Request::Seek { .. }, Reply::Seated(seat)) => _ = roll.enter(seat),
+            (Request::Seek { lost: Some(_), .. }, Reply::NoSeat { .. }) => {}
+            _ => return Stage::Done(reply),
         }
+        Stage::Saving(reply, roll.revision())
     }
 }
 
@@ -160,6 +156,11 @@ impl Desk {
         for (key, mut petition) in open {
             let is_behind = !petition.is_keep() && showing.contains(&petition.request.pass().invitation.pool);
             if let Some(stage) = self.step(now, gate, roll, &petition, is_behind) {
+                if let (Stage::Claiming(_), Stage::Saving(Reply::Seated(seat), revision)) =
+                    (&petition.stage, &stage)
+                {
+                    self.unstored.insert(seat.id, *revision);
+                }
                 petition.stage = stage;
             }
             if petition.is_keep() && petition.wanted().is_some() {
@@ -241,7 +242,8 @@ impl Desk {
     }
 
     /// The requests that have been decided, each with its reply.
-    pub fn take_replies(&mut self) -> Vec<(Request, Reply)> {
+    pub fn take_replies(&mut self, roll: &mut Roll) -> Vec<(Request, Reply)> {
+        self.unstored.extract_if(.., |_, it| *it <= self.stored).for_each(|(id, _)| roll.revise(id));
         let mut replies = Vec::new();
         self.petitions.retain(|_, it| {
             let reply = match &it.stage {
@@ -249,6 +251,11 @@ impl Desk {
                 Stage::Done(reply) => reply,
                 _ => return true,
             };
+            // The place is held from now on, which the other gateways must hear even if the server has only just asked.
+            if let (Stage::Saving(..), Reply::Seated(seat)) = (&it.stage, reply) {
+                roll.enter(seat);
+                roll.revise(seat.id);
+            }
             replies.push((it.request.clone(), reply.clone()));
             false
         });
@@ -258,12 +265,16 @@ impl Desk {
     /// The answer to another node's [`Errand::Roll`](neap_api::control::errand::Errand::Roll).
     pub fn page(&self, roll: &Roll, pool: &str, from: NodeId, since: Option<Bookmark>) -> RollPage {
         let run = self.run.filter(|_| roll.own_pools().any(|it| it.name == pool));
-        let page = roll.page(
+        let mut page = roll.page(
             pool,
             from,
             since.filter(|it| Some(it.0) == run).map_or(0, |it| it.1.saturating_add(1)),
         );
-        let claiming = self.petitions.values().filter(|it| matches!(it.stage, Stage::Claiming(_)));
+        page.rows.retain(|it| !self.unstored.contains_key(&NodeId(it.0)));
+        let claiming = self.petitions.values().filter(|it| match &it.stage {
+            Stage::Saving(Reply::Seated(seat), _) => self.unstored.contains_key(&seat.id),
+            stage => matches!(stage, Stage::Claiming(_)),
+        });
         let passes = claiming.map(|it| it.request.pass()).filter(|it| it.invitation.pool == pool);
         RollPage {
             claims: passes.map(|it| it.name_digest.0).collect(),

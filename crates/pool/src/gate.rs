@@ -66,6 +66,10 @@ impl Gate<'_> {
                 Vec::from_iter(others.map(|it| it.id)).into_iter().for_each(|id| roll.hear_goodbye(id));
                 Verdict::Certain(Reply::Seated(seat.clone()))
             }
+            // A seat that has never been stored has been kept from the other gateways, which may have given its place away.
+            (Request::Seek { .. }, Some(own)) if !roll.has_run(own.id) => {
+                check_room(roll, pool, pass).map_or_else(refuse, |()| Verdict::Likely(Reply::Seated(own)))
+            }
             (_, Some(own)) => Verdict::Likely(Reply::Seated(own)),
             (Request::Keep(seat), None) if !stands => {
                 Verdict::Likely(Reply::NoSeat { is_first: self.is_first(roll, pool, Some(seat)) })

@@ -67,7 +67,7 @@ fn ask(roll: &mut Roll, wall: Timestamp, server: u8, request: &Request) -> Reply
     }
     (0..3).for_each(|_| assert!(desk.advance(later, &gate, roll).is_empty()));
     desk.saved(roll.revision(), true);
-    Reply::decode(&desk.take_replies().remove(0).1.encode()).unwrap()
+    Reply::decode(&desk.take_replies(roll).remove(0).1.encode()).unwrap()
 }
 
 fn seek(server: u8, lost: Option<Arc<Seat>>) -> Request {

@@ -129,7 +129,7 @@ impl Gateway {
             cx.out.save();
             self.saving = Some((cx.out.last_save, self.remembered));
         }
-        for (request, reply) in self.desk.take_replies() {
+        for (request, reply) in cx.roll.as_mut().map(|it| self.desk.take_replies(it)).unwrap_or_default() {
             send(cx, now, visits, request.pass().key, &request, &reply);
         }
     }

@@ -253,6 +253,11 @@ impl Roll {
         self.rows.get(&id).is_some_and(|it| it.is_unsure)
     }
 
+    /// Whether this node has heard the id's holder run, since it was started or paused.
+    pub(crate) fn has_run(&self, id: NodeId) -> bool {
+        self.rows.get(&id).is_some_and(|it| it.has_run)
+    }
+
     /// Whether the pass has a row, whatever has become of that seat.
     pub(crate) fn remembers(&self, pass: &Pass) -> bool {
         self.rows.values().any(|row| row.seat.as_ref().is_some_and(|it| it.pass == *pass))

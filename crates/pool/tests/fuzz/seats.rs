@@ -51,7 +51,7 @@ fn answer(request: &Request) -> Reply {
     }
     (0..3).for_each(|_| drop(desk.advance(later, &gate, roll)));
     desk.saved(roll.revision(), true);
-    desk.take_replies().remove(0).1
+    desk.take_replies(roll).remove(0).1
 }
 
 fn laid_over(truth: &[u8], input: &[u8]) -> Vec<u8> {

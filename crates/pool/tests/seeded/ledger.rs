@@ -12,6 +12,7 @@ const LEEWAY: Span = Span::millis(2500);
 
 struct Entry {
     seat: Arc<Seat>,
+    given: Time,
     /// When its join was last confirmed, or it last had a route.
     alive: Option<Time>,
     is_given_up: bool,
@@ -56,7 +57,13 @@ impl Ledger {
         self.whole_since = if are_joined { self.whole_since } else { now };
     }
 
+    /// A former holder may get back in by a gateway that has not heard of its successor, if the one that gave that is away.
     pub fn note_life(&mut self, now: Time, seat: &Seat) {
+        for rival in self.entries.iter_mut().filter(|it| it.seat.id == seat.id && *it.seat != *seat) {
+            let is_known = self.is_strict && rival.given > self.whole_since;
+            assert!(!is_known || !rival.has_its_place(now), "the id {} is used beside its holder", seat.id);
+            rival.is_replaced = true;
+        }
         self.entry(seat).alive = Some(now);
     }
 
@@ -88,7 +95,13 @@ impl Ledger {
                 seat.pass.name
             );
         }
-        self.entries.push(Entry { seat: seat.clone(), alive: None, is_given_up: false, is_replaced: false });
+        self.entries.push(Entry {
+            seat: seat.clone(),
+            given: now,
+            alive: None,
+            is_given_up: false,
+            is_replaced: false,
+        });
     }
 
     pub fn note_confirmed(&mut self, now: Time, seat: &Seat, is_by_join: bool) {

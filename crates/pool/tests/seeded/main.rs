@@ -166,7 +166,7 @@ impl World {
     }
 
     fn step(&mut self) {
-        self.now = self.now + STEP;
+        self.now += STEP;
         let now = self.now;
         if let Some(last) = &mut self.trace {
             let nodes = self.nodes.iter().map(Node::describe);

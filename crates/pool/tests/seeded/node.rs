@@ -193,7 +193,7 @@ impl Node {
             let key = request.pass().key;
             Message::Reply { node: self.number, caller: (key, it.callers[&key]), reply }
         };
-        messages.extend(it.desk.take_replies().into_iter().map(reply));
+        messages.extend(it.desk.take_replies(&mut it.roll).into_iter().map(reply));
         messages
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use neap_api::control::Request;
 use neap_core::{Span, Time};
+use neap_node::{ClientId, Input};
 use neap_pool::Seat;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -73,7 +74,8 @@ impl Run {
                 );
             }
             3 if fleet.network[server].is_running() && !fleet.network[server].is_stalled => {
-                fleet.network.ask(server, Request::Leave);
+                // The answer comes only as the member stops.
+                fleet.network.give(server, Input::Request(ClientId(u64::MAX), Request::Leave));
             }
             4 => fleet.network[server].is_stalled ^= true,
             5 | 6 => {
