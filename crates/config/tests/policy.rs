@@ -638,3 +638,18 @@ fn a_policy_that_is_copied_back_after_a_fresh_start_renumbers_no_node() {
     desk.write(&nodes(&["a", "c"])).unwrap();
     assert_eq!(desk.config("c").id.0, 3);
 }
+
+#[test]
+fn going_back_to_the_first_format_names_the_keys_that_stand_in_the_way_of_interfaces() {
+    let uncallable = keyed_pair("format = 1").replace("endpoint =", "# endpoint =");
+    for inventory in
+        [format!("interface = 'wg{{id}}'\n{uncallable}"), format!("{uncallable}interface = 'wg0'\n")]
+    {
+        let error = Desk::new().write(&inventory).err().unwrap();
+        assert!(
+            error.contains("`public_key` beside an interface takes a policy of the second format"),
+            "{error}"
+        );
+        Desk::new().write(&inventory.replace("public_key =", "# public_key =")).unwrap();
+    }
+}

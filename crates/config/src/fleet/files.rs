@@ -198,8 +198,15 @@ impl Inventory {
         if let Some(key) = far.node.public_key.as_ref().filter(|_| end.is_encrypted) {
             let endpoint = end.endpoints[1].or(far.node.endpoint.as_ref());
             if endpoint.or(end.endpoints[0]).or(near.node.endpoint.as_ref()).is_none() {
+                // In a directory, such nodes would have had an interface between them.
+                let or_else = match self.interface {
+                    Some(_) => {
+                        ". To keep an interface between them, remove their keys: `public_key` beside an interface takes a policy of the second format"
+                    }
+                    None => "",
+                };
                 return Err(format!(
-                    "and {} cannot call each other; give one an `endpoint`",
+                    "and {} cannot call each other; give one an `endpoint`{or_else}",
                     Plain(far.name)
                 ));
             }

@@ -171,7 +171,7 @@ impl Source<'_> {
                 });
             }
             self.check("tunnel", &tunnel.a, |_| match is_encrypted && tunnel.interface.is_some() {
-                true => Err("and its neighbour have keys, so Neap makes the tunnel; remove `interface`, or use a policy of the second format".into()),
+                true => Err("and its neighbour have keys, so Neap makes the tunnel; remove `interface`. To keep that, remove their keys: `public_key` beside an interface takes a policy of the second format".into()),
                 false => Ok(()),
             })?;
             for (near, far, endpoints, bind) in
