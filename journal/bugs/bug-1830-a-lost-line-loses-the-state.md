@@ -10,8 +10,9 @@
 |---|---|
 | `neap fleet` writes the line | It does nothing for the files that exist, which are the ones that get put back |
 | every node has the default | Several daemons on a host, or one without root, would begin to share or fail at one directory |
-| **the default also holds if that directory has this node's history or policy** | Chosen. A relative `state_dir` is already recognised in that way |
+| the default also holds if that directory has this node's history or policy | Committed first, and it caused [bug 1862](bug-1862-an-upgrade-finds-a-dropped-policy.md) |
+| **a node that stores a policy there leaves an empty file, and the default holds while that is there** | Chosen |
 
 **Test.** `default_state::a_file_that_has_lost_its_policy_keys…` failed before, as the daemon started.
 
-**Cost.** A node that dropped its policy under 0.5.0 takes up its old state again, with any drain in it.
+**Cost.** One more file. A node is protected only from its first run of this release with a policy.

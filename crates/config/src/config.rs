@@ -36,9 +36,10 @@ pub fn history_dir(id: NodeId) -> String {
     format!("history-{id}")
 }
 
-/// The same for the policy.
-pub(crate) fn policy_file(id: NodeId) -> String {
-    format!("policy-{id}")
+/// An empty file by which the default `state_dir` stays this node's, even if its configuration loses `policy_keys`.
+/// The state itself is no such sign, as 0.5.0 left that behind when a node dropped its policy.
+pub(crate) fn claim_file(id: NodeId) -> String {
+    format!("used-by-{id}")
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -14,8 +14,8 @@ use toml::Spanned;
 use super::classes::RawClass;
 use super::config::GENERATED;
 use super::config::{
-    Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_STATE_DIR, MAIN_TABLE, Metrics, NO_ID, PORT, history_dir,
-    policy_file,
+    Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_STATE_DIR, MAIN_TABLE, Metrics, NO_ID, PORT, claim_file,
+    history_dir,
 };
 use super::parse_peers::{RawPeer, RawSeed};
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
@@ -267,7 +267,7 @@ impl Source<'_> {
                 Some(dir) => self.check("state_dir", &dir, |it| self.state_dir(it, id))?,
                 // A policy must be stored, and what a node has stored must outlast the line that made it do so.
                 None => Some(PathBuf::from(DEFAULT_STATE_DIR))
-                    .filter(|dir| !policy_keys.is_empty() || has_state(dir, id)),
+                    .filter(|dir| !policy_keys.is_empty() || dir.join(claim_file(id)).exists()),
             },
             control_socket: file("control_socket", raw.control_socket)?,
             change_log: file("change_log", raw.change_log)?,
@@ -319,14 +319,10 @@ impl Source<'_> {
         }
         let Some(former) = path(text)? else { return Ok(None) };
         let dir = self.file.with_file_name("").join(&former);
-        let is_left_behind = former.is_relative() && !has_state(&dir, id) && has_state(&former, id);
-        Ok(Some(if is_left_behind { former } else { dir }))
+        // The history's name shows whose state it is.
+        let is_used = |dir: &Path| dir.join(history_dir(id)).exists();
+        Ok(Some(if former.is_relative() && !is_used(&dir) && is_used(&former) { former } else { dir }))
     }
-}
-
-/// The names of the history and of the policy show whose state a directory has.
-fn has_state(dir: &Path, id: NodeId) -> bool {
-    [history_dir(id), policy_file(id)].iter().any(|name| dir.join(name).exists())
 }
 
 const OWN_TABLES: RangeInclusive<u32> = 6327..=6329;

@@ -1,14 +1,21 @@
 //! Where a node stores its policy, and when a file without `policy_keys` may take that policy's place.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use crate::config::{Config, policy_file};
+use crate::config::{Config, DEFAULT_STATE_DIR, claim_file};
 use crate::policy::Policy;
 
 impl Config {
+    /// It has the id in its name, since a directory may be shared with another node.
     pub fn policy_path(&self) -> Option<PathBuf> {
-        Some(self.state_dir.as_ref()?.join(policy_file(self.id)))
+        Some(self.state_dir.as_ref()?.join(format!("policy-{}", self.id)))
+    }
+
+    /// The file that must be stored before the policy, if the node has the default `state_dir`.
+    pub fn claim_path(&self) -> Option<PathBuf> {
+        let dir = self.state_dir.as_ref().filter(|dir| dir.as_path() == Path::new(DEFAULT_STATE_DIR))?;
+        Some(dir.join(claim_file(self.id)))
     }
 
     /// The stored policy, if there is one and this file follows none.

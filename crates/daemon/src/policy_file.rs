@@ -91,22 +91,31 @@ impl PolicyWriter {
             return policies.send(policy).map_err(io::Error::other);
         }
         let ((policies, later), inbox) = (mpsc::channel(), self.inbox.clone());
+        let claim = config.claim_path();
         thread::Builder::new()
             .name("policy".into())
-            .spawn(move || keep_stored(&path, policy, &later, &inbox))?;
+            .spawn(move || keep_stored((&path, claim.as_deref()), policy, &later, &inbox))?;
         self.policies = Some(policies);
         Ok(())
     }
 }
 
-fn keep_stored(path: &Path, mut policy: Arc<Policy>, later: &mpsc::Receiver<Arc<Policy>>, inbox: &Inbox) {
+fn keep_stored(
+    (path, claim): (&Path, Option<&Path>),
+    mut policy: Arc<Policy>,
+    later: &mpsc::Receiver<Arc<Policy>>,
+    inbox: &Inbox,
+) {
     let stamp = || fs::metadata(path).and_then(|it| Ok((it.len(), it.modified()?))).ok();
     let (mut reported, mut written) = (None, None);
     loop {
         policy = later.try_iter().last().unwrap_or(policy);
         if reported != Some((policy.digest, Ok(()))) || stamp() != written {
             let has_failed = matches!(reported, Some((_, Err(_))));
-            let outcome = write(path, &policy, has_failed)
+            let unclaimed = claim.filter(|claim| has_failed || !claim.exists());
+            let outcome = unclaimed
+                .map_or(Ok(()), |claim| neap_sys::disk::replace(claim, &[]))
+                .and_then(|()| write(path, &policy, has_failed))
                 .map_err(|error| format!("cannot write {}: {error}", path.display()));
             written = stamp();
             let report = Some((policy.digest, outcome.clone()));

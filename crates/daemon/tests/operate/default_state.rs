@@ -64,6 +64,18 @@ fn a_file_that_has_lost_its_policy_keys_is_refused_and_dropping_the_policy_keeps
     }
 }
 
+/// Under 0.5.0 such a node has had no state since, so what is left there is out of date.
+#[test]
+fn a_node_that_dropped_its_policy_under_the_last_release_takes_up_no_old_drain() {
+    let _turn = together();
+    let mut world = stopped();
+    fs::remove_file(world.path(1, "lib/neap/used-by-1")).unwrap();
+    deploy(&world, false);
+    world.start(1);
+    world.converge();
+    assert!(!world.status(1).unwrap().drained);
+}
+
 #[test]
 fn guards_stand_from_a_boot_with_an_error_in_such_a_file() {
     let _turn = together();
