@@ -102,6 +102,8 @@ pub struct Link {
     pub is_refused: AtomicU16,
     /// It is not zero if either end says that the tunnel is metered.
     pub is_metered: AtomicU16,
+    /// It is not zero while the daemon counts the tunnel's bulk flows, and so must see every packet that may be of one.
+    pub counts_bulk: AtomicU16,
     /// The program writes this one too.
     pub runs: Runs,
     /// What the daemon has counted as received, as of `caught_up`.

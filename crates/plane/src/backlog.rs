@@ -96,6 +96,11 @@ impl Backlog {
         filled && !self.listed.swap(true, Relaxed)
     }
 
+    /// As [`FlowQueue::count_firm`].
+    pub fn count_firm(&self, now: Time, overhead: usize, bytes: u64) {
+        self.queue.lock().get_or_insert_with(|| FlowQueue::new(now, overhead).into()).count_firm(now, bytes);
+    }
+
     /// As [`FlowQueue::release`], for a listed queue, which stays so if it is due again. Call [`Self::sent`] when that has been sent.
     pub fn release(
         &self,

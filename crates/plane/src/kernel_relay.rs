@@ -10,7 +10,7 @@ use neap_bpf::built_in::BuiltIn;
 use neap_bpf::records::{self, Relayed};
 use neap_bpf::repeats::Memory;
 use neap_bpf::{BUILT_IN_OVERHEAD, End, Link, PORT};
-use neap_core::{Arrival, Capabilities, Count, LinkId, NodeId, Priority, Table, Time, can_wait};
+use neap_core::{Arrival, Capabilities, Count, LinkId, NodeId, Priority, Table, Time, UNHINDERED, can_wait};
 use neap_header::Fixed;
 use neap_packet::Recorder;
 use neap_packet::path::{PLAIN, Path};
@@ -78,9 +78,9 @@ impl Tunnel {
         self.share_barred_marks(link);
         let end =
             |tag: neap_core::EpochTag| End { device, neighbour: port.neighbour.0, tag: tag.0 as u16 }.pack();
-        let is_open = table.open_port(self.link).is_some()
-            && table.pace(self.link).is_none()
-            && !self.is_draining(table);
+        link.counts_bulk.store(table.pace(self.link).is_some().into(), Relaxed);
+        let is_open =
+            table.open_port(self.link).is_some() && !self.is_held_back(table) && !self.is_draining(table);
         link.outbound.store(if is_open { end(port.outbound) } else { 0 }, Release);
         link.inbound.store(end(port.inbound), Release);
         Ok(())
@@ -103,7 +103,11 @@ impl Tunnel {
 
     /// Whether its pace has ended, but its queue still has packets that the kernel would overtake.
     pub fn is_draining(&self, table: &Table) -> bool {
-        table.pace(self.link).is_none() && self.meter.backlog.is_in_use()
+        !self.is_held_back(table) && self.meter.backlog.is_in_use()
+    }
+
+    fn is_held_back(&self, table: &Table) -> bool {
+        table.pace(self.link).is_some_and(|pace| pace < UNHINDERED)
     }
 
     fn share_barred_marks(&self, link: &Link) {
@@ -199,6 +203,8 @@ impl Snapshot {
         }
         if sender.is_copy {
             bump(&tunnel.meter.unqueued_copy_bytes, bytes as usize);
+        } else if self.table.pace(link).is_some() {
+            tunnel.meter.backlog.count_firm(Time(at_us), tunnel.overhead(), bytes.into());
         }
         let (at, rank) = (Time(at_us), (Priority::from_bits(sender.priority), sender.is_copy));
         for number in 0..packets {

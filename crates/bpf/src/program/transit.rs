@@ -5,7 +5,7 @@
 use core::sync::atomic::Ordering::Relaxed;
 
 use neap_header::step::{self, Hop, Routes, Transit};
-use neap_header::{COPY_OPTION, EMPTY_SLOT, Fixed, Rule, WORD, ecn};
+use neap_header::{COPY_OPTION, EMPTY_SLOT, Fixed, FlowProtocol, Rule, WORD, ecn};
 
 use super::datagram::{Aligned, Datagram, difference, narrow};
 use super::kernel::{self, Action, IS_XDP, Stage};
@@ -263,10 +263,13 @@ pub fn decide(arrived: &Arrived<'_>, length: usize, plan: &mut Plan) -> Option<(
     let onward = fixed.with_tos(ecn::merge(fixed.tos(), datagram.tos())?).relayed(to.tag)?;
     // A DSCP in the outer header has an allowance, which the daemon keeps.
     let shown = onward.tos() & link.copied_tos.load(Relaxed) as u8;
+    // The datagrams of a run may be of several flows.
+    let may_be_bulk = fixed.flow().protocol != FlowProtocol::Other || datagram.is_run();
     if shown > ecn::MASK
         || length > link.limit.load(Relaxed) as usize
         || link.local.get()[0] == 0 && to.device != End::BUILT_IN
         || link.is_refused.load(Relaxed) != 0
+        || link.counts_bulk.load(Relaxed) != 0 && may_be_bulk
         || datagram.is_run() && !link.runs.allow()
     {
         return None;

@@ -112,6 +112,14 @@ impl FlowQueue {
         }
     }
 
+    /// Counts bytes that have passed in the kernel at that pace. None of them is bulk, but bulk is told by its share of all.
+    pub fn count_firm(&mut self, now: Time, bytes: u64) {
+        if now - self.census >= CENSUS {
+            self.take_census(now, UNHINDERED);
+        }
+        self.recent += bytes;
+    }
+
     /// Counts a packet. Gives its tenant's position, and the sender that it is filed under.
     #[inline]
     fn note(&mut self, now: Time, rate: Rate, offer: Offer) -> (usize, NodeId) {

@@ -7,8 +7,10 @@ mod wires;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Arrival, Count, LinkId, NoTraffic, NodeId, Record, Router, Span, Table, Time};
-use neap_header::{EMPTY_SLOT, Fields, Fixed, FlowLabel, Rule, SEAL_MARK, ecn};
+use neap_core::{
+    Arrival, Count, LinkId, Meter, NoTraffic, NodeId, Record, Router, Span, Table, Time, UNHINDERED,
+};
+use neap_header::{EMPTY_SLOT, Fields, Fixed, FlowLabel, FlowProtocol, Rule, SEAL_MARK, ecn};
 use neap_io::memory::{Datagram, Mail, Memory};
 use neap_packet::DataPacket;
 use neap_packet::kind::DATA_PIECE;
@@ -33,7 +35,21 @@ const METERED: u16 = 1;
 const XDP_PASS: u32 = 2;
 const XDP_REDIRECT: u32 = 4;
 
-fn table() -> Table {
+/// So many packets have been sent on each link.
+struct Sent(u64);
+
+impl Meter for Sent {
+    fn sent(&self, _: LinkId) -> Count {
+        Count { packets: self.0, bytes: 500 * self.0 }
+    }
+
+    fn received(&self, _: LinkId) -> Count {
+        Count::default()
+    }
+}
+
+/// The node's links are idle, until they `surge` by so many packets in each of the last steps.
+fn table(surge: u64) -> Table {
     let ends = (0..LINKS).flat_map(|link| [(1, link + 2), (link + 2, link + 12)]);
     let record = Record { name: "n".into(), ..Record::default() };
     let mut routers: Vec<_> =
@@ -48,7 +64,8 @@ fn table() -> Table {
     routers[0].set_link_metered(Time(0), LinkId(METERED), true);
     let mut datagram = Vec::new();
     for (now, node) in (1..2000).flat_map(|step| (0..20).map(move |node| (Time(step * 5000), node))) {
-        routers[node].advance(now, &NoTraffic);
+        routers[node]
+            .advance(now, &Sent(if node == 0 { surge * (now.0 / 5000).saturating_sub(1960) } else { 0 }));
         while let Some(link) = routers[node].poll_transmit(now, &NoTraffic, &mut datagram) {
             let (far, link) = far_ends[&(node, link)];
             routers[far].receive(now, link, Arrival { at: now, data: Count::default() }, &datagram);
@@ -95,6 +112,10 @@ struct Kernel {
 impl Kernel {
     /// Runs a test in a namespace that has the links' interfaces.
     fn test(test: impl FnOnce(Self, &Table)) {
+        Self::test_with(table(0), test)
+    }
+
+    fn test_with(table: Table, test: impl FnOnce(Self, &Table)) {
         if !neap_sandbox::is_real_root() {
             return assert!(Program::load(ROOM).err().unwrap().contains("user namespace"));
         }
@@ -102,8 +123,7 @@ impl Kernel {
             (0..=2).try_for_each(|link| {
                 shell(&format!("ip link add to{link} index {} type bridge", device(link)))
             })?;
-            let (table, mail, (program, mut hook)) =
-                (table(), Arc::<Mail>::default(), Program::load(ROOM).unwrap());
+            let (mail, (program, mut hook)) = (Arc::<Mail>::default(), Program::load(ROOM).unwrap());
             hook.set_links(&(0..2).map(|link| (device(link), LinkId(link))).collect())?;
             let neighbours: Vec<_> = (0..=LINKS).map(Neighbour::new).collect();
             let io = Memory::new();
@@ -473,6 +493,23 @@ fn nothing_overtakes_what_its_flow_has_in_the_daemon_and_a_hello_counts_the_data
 }
 
 #[test]
+fn after_a_surge_only_what_may_be_bulk_goes_to_the_daemon() {
+    Kernel::test_with(table(5), |mut kernel, table| {
+        assert_eq!(table.pace(LinkId(1)), Some(UNHINDERED));
+        kernel.catch_up();
+        let tag = table.port(LinkId(0)).unwrap().inbound.0 as u16;
+        let [other, tcp, quic] =
+            [FlowProtocol::Other, FlowProtocol::Tcp, FlowProtocol::Quic].map(|protocol| {
+                let flow = FlowLabel { protocol, hash: protocol as u16 };
+                let fields = Fields { tag, flow, ttl: 64, dest: 13, slots_ahead: 2, ..Fields::default() };
+                datagram(fields, &[], EMPTY_SLOT, &[], &[0; 9])
+            });
+        assert_eq!([&other, &tcp, &quic].map(|it| kernel.relays(0, it)), [true, false, false]);
+        assert_eq!(kernel.run(0, &frame(0, 0, &[&other[..], &tcp].concat()), other.len()).0, NEXT);
+    });
+}
+
+#[test]
 fn a_run_follows_any_of_its_flows_to_the_daemon_and_a_busy_link_comes_back_flow_by_flow() {
     Kernel::test(|mut kernel, table| {
         let link = &kernel.state.links[0];
@@ -569,7 +606,7 @@ fn a_repeat_is_dropped_and_nothing_is_relayed_without_a_lease() {
 fn the_stand_in_beats_only_for_a_control_thread_that_needs_it_is_late_and_has_not_hung() {
     let (io, neighbours) = (Memory::new(), Vec::from_iter((0..=LINKS).map(Neighbour::new)));
     let (plane, at) =
-        (plane(&table(), &neighbours, io.clone(), Arc::default()), |ms| Time(0) + Span::millis(ms));
+        (plane(&table(0), &neighbours, io.clone(), Arc::default()), |ms| Time(0) + Span::millis(ms));
     assert_eq!(plane.stand_in.take_lateness(at(1000)), None);
     let beats_at = |ms| (plane.stand_in(at(ms)), io.take_sent().len());
     plane.stand_in.end_turn(at(1000), true);
