@@ -146,8 +146,7 @@ fn tag(receiver: u64, sender: u64) -> EpochTag {
 
 /// The usage of a shared uplink as a whole. It is `None` once its links have been found not to share it.
 pub(crate) fn uplink_usage(links: &[Option<Link>], now: Time, uplink: UplinkId) -> Option<Usage> {
-    let members =
-        links.iter().flatten().filter_map(|link| link.wary(now, link.capacity.bottleneck_usage(now)));
+    let members = links.iter().flatten().filter_map(|link| link.wary(now, link.capacity.uplink_usage(now)));
     members.filter(|usage| usage.uplink == Some(uplink)).reduce(|sum, usage| Usage {
         offered: sum.offered + usage.offered,
         bulk: sum.bulk + usage.bulk,

@@ -4,6 +4,7 @@ mod evidence;
 mod host;
 mod limits;
 mod narrow;
+mod nested;
 mod noise;
 mod rig;
 mod underlay;

@@ -95,6 +95,8 @@ pub struct Tunnel {
     /// A policer in front of the tunnel: its rate in Mbit/s, and the bytes that it would let through at once.
     pub policer: Option<(f64, f64)>,
     pub shaper: Option<Shaper>,
+    /// A shaper at the far end, which so lies behind any uplink.
+    pub far_shaper: Option<Shaper>,
     /// Packets that the application and the pace would allow, and when each one under way is acknowledged.
     wanted: f64,
     credit: f64,
@@ -137,8 +139,11 @@ impl Tunnel {
         if let (Some((_, tokens)), 0) = (&mut self.policer, side) {
             *tokens = Some(*tokens - bytes as f64).filter(|&left| left >= 0.0)?;
         }
-        let now = self.shaper.as_mut().filter(|_| side == 0).map_or(Some(now), |it| it.take(now, bytes))?;
-        let arrives = self.pipes[side].offer(now, bytes, rng)?;
+        let shaped = |shaper: &mut Option<Shaper>, at| {
+            shaper.as_mut().filter(|_| side == 0).map_or(Some(at), |it| it.take(at, bytes))
+        };
+        let arrives = self.pipes[side].offer(shaped(&mut self.shaper, now)?, bytes, rng)?;
+        let arrives = shaped(&mut self.far_shaper, arrives)?;
         self.flying[side].push_back((arrives, datagram));
         Some(arrives)
     }
@@ -170,6 +175,7 @@ impl Pair {
             demand: None,
             policer: None,
             shaper: None,
+            far_shaper: None,
             wanted: 0.0,
             credit: 0.0,
             unacknowledged: VecDeque::new(),

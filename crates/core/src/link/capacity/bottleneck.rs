@@ -118,6 +118,8 @@ pub(super) struct Bottleneck {
     backoff: f64,
     congested_until: Time,
     next_trial: Time,
+    /// When a trial last found that the congestion was ours.
+    tried_at: Option<Time>,
     /// When traffic first ran into a policer, which no train could have revealed. A deep bucket lets
     /// its limit be refuted again and again, but the policer is then no longer news.
     pub policed_at: Option<Time>,
@@ -233,6 +235,40 @@ impl Bottleneck {
         let declared = rate.filter(|_| matches!(source, Source::Configuration));
         *self =
             Self { line: self.line, sizes: self.sizes, known, declared, moved_at: now, ..Self::default() };
+    }
+
+    /// Forgets all that is known of the limit, but for the `bandwidth` of the configuration.
+    pub fn keep_only_declared(&mut self, now: Time) {
+        self.set_hint(now, self.declared, Source::Configuration);
+    }
+
+    pub fn is_only_declared(&self) -> bool {
+        matches!(self.known, Some(Known { source: Source::Configuration, .. }))
+    }
+
+    /// Whether a trial has just left a new limit, which the line's rate does not explain.
+    pub fn has_new_limit(&self, now: Time) -> bool {
+        self.known.is_some_and(|known| {
+            let is_the_lines = (1.0 / ALIKE..ALIKE).contains(&(known.limit.rate / self.line.rate));
+            now - known.found_at < self.rtt + LONGEST_TRIAL && !is_the_lines
+        }) && self.tried_at.is_some_and(|at| now - at < LINGER)
+    }
+
+    /// Hands an uplink's new limit over to the one link that has met it, which sent this `share` of the uplink's load.
+    /// Returns that link's bottleneck. The uplink is left with the limit that it had before.
+    pub fn hand_over_limit(&mut self, now: Time, share: f64, before: Option<&Self>) -> Self {
+        let mut own = Self { former: None, declared: before.and_then(|it| it.declared), ..*self };
+        if let Some(Limit { available, rate }) = self.limit() {
+            own.adjust(Limit { available: share * available, rate: share * rate });
+            // A train may have taken the tunnel's own bottleneck for the line.
+            self.line.passed(available);
+        }
+        own.interrupt(now);
+        self.interrupt(now);
+        self.refute(0.0);
+        (self.congested_until, self.tried_at) = (now, None);
+        self.policed_at.take_if(|at| now - *at < LONGEST_TRIAL);
+        own
     }
 
     /// Drops a limit that the line is too slow for.
@@ -593,6 +629,7 @@ impl Bottleneck {
                     && clear
                     && detector.is_losing(trial.first.all);
                 self.meet(now, limit);
+                self.tried_at = Some(now);
                 let is_first = trial.before.is_none() && self.policed_at.is_none();
                 self.known.iter_mut().for_each(|known| known.is_unconfirmed = is_first);
                 if policed {

@@ -195,6 +195,23 @@ impl Detector {
         self.history.iter().any(|it| it.queue >= NOTABLE_QUEUE / 4)
     }
 
+    /// Whether this link has lately met much of the trouble that the `other` has: its queue, or if it had none its loss.
+    pub fn has_trouble_of(&self, other: &Self) -> bool {
+        // Only a queue that stood counts, since a train leaves a short one on all the links of an uplink.
+        let stood = other.history.iter().map(Sample::standing).max().unwrap_or_default();
+        if stood > other.noise() + NOTABLE_QUEUE * 2 {
+            return self.history.iter().any(|it| it.queue * 4 > stood);
+        }
+        let loss = |of: &Self| of.history.iter().fold(Tally::default(), |sum, it| sum + it.all).share();
+        loss(self) * 4.0 > loss(other)
+    }
+
+    /// The link's own part of what got through its uplink, while there has lately been a queue or loss.
+    pub fn own_share(&self) -> Option<f64> {
+        let troubled = self.history.iter().copied().filter(|it| !self.is_calm(it)).reduce(Sample::join)?;
+        (troubled.own_arrived > 0.0).then(|| troubled.own_arrived / troubled.arrived)
+    }
+
     /// Whether there has been no queue or loss for so long.
     pub fn is_calm_for(&self, now: Time, span: Span) -> bool {
         self.history.iter().filter(|it| now - it.ended() < span).all(|it| self.is_calm(it))

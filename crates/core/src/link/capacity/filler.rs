@@ -30,9 +30,8 @@ impl Capacity {
     pub(super) fn buy_filler(&mut self, now: Time, allowances: &mut Allowances, late: bool) {
         let (rehearsed, is_trial) = (self.rehearsed_load(now), self.bottleneck.is_on_trial());
         let wanted = rehearsed.unwrap_or(if self.leads() { self.bottleneck.filled_to() } else { 0.0 });
+        self.filler.rate = (wanted - self.load().offered()).clamp(0.0, MOST_FILLER);
         let filler = &mut self.filler;
-        filler.rate = (wanted - self.membership.map_or(self.meter.load, |it| it.load).offered())
-            .clamp(0.0, MOST_FILLER);
         let weight = (LEAST_PACKET as f64 / self.bottleneck.sizes.of_filler()).max(1.0);
         let bytes = (weight * filler.rate * TICK.as_secs()) as usize;
         // A rehearsal leaves half of the allowance to the measurements that routing waits for.

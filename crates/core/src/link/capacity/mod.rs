@@ -39,6 +39,7 @@ mod estimate;
 mod far_host;
 mod filler;
 mod load;
+mod membership;
 mod pace;
 mod ramp;
 mod rehearsal;
@@ -64,6 +65,7 @@ use self::estimate::{ALIKE, GAIN, LIGHT, Limit};
 use self::far_host::FarHost;
 use self::filler::Filler;
 use self::load::{Load, LoadMeter};
+use self::membership::{Membership, Role};
 use self::pace::{Bounds, LAG, Pacer};
 use self::rehearsal::Rehearsal;
 use self::schedule::Schedule;
@@ -127,16 +129,6 @@ struct Demand {
     until: Time,
 }
 
-/// A link's place in an uplink.
-#[derive(Clone, Copy, Debug)]
-struct Membership {
-    pub id: UplinkId,
-    /// The load of all the uplink's links together.
-    pub load: Load,
-    /// Whether this link's hellos and trains measure the uplink.
-    pub leads: bool,
-}
-
 /// All that one link knows and does about its capacity.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Capacity {
@@ -145,6 +137,8 @@ pub(crate) struct Capacity {
     /// Until this time, other people's traffic has lately been found on the tunnel.
     shared_until: Time,
     bottleneck: Bottleneck,
+    /// The link's other bottleneck, if it has both an uplink and a limit of its own. See [`membership`].
+    aside: Option<Box<Bottleneck>>,
     far_host: FarHost,
     /// The link's part of the bulk that this node's own host has time for.
     bulk_limit: Option<Rate>,
@@ -214,11 +208,6 @@ impl Capacity {
         self.bottleneck.set_hint(now, capacity, Source::StateFile(now));
     }
 
-    /// Replaces the learned limit with the `bandwidth` of the configuration, or with none.
-    pub fn declare(&mut self, now: Time, capacity: Option<Rate>) {
-        self.bottleneck.set_hint(now, capacity, Source::Configuration);
-    }
-
     /// See [`Bottleneck::is_hearsay`].
     pub fn is_hearsay(&self) -> bool {
         self.bottleneck.is_hearsay()
@@ -244,6 +233,7 @@ impl Capacity {
             told_policer,
             passive,
             bottleneck,
+            aside: self.aside.take(),
             far_host,
             schedule,
             trains_sent,
@@ -258,16 +248,16 @@ impl Capacity {
 
     /// Whether this link measures its bottleneck. Of the links that share an uplink, only one does.
     fn leads(&self) -> bool {
-        self.membership.is_none_or(|membership| membership.leads)
+        self.membership.is_none_or(|membership| membership.role != Role::Follows)
     }
 
     /// The load on the bottleneck: this link's own, or that of its whole uplink.
     fn load(&self) -> Load {
-        self.membership.map_or(self.meter.load, |membership| membership.load)
+        self.sharing().map_or(self.meter.load, |membership| membership.load)
     }
 
     pub fn usage(&self, now: Time) -> Usage {
-        let usage = self.bottleneck_usage(now);
+        let usage = self.usage_of(now, self.narrower_aside().unwrap_or(&self.bottleneck));
         // The limit on bulk never makes the link full of other traffic.
         let own_host = self
             .bulk_limit
@@ -283,28 +273,28 @@ impl Capacity {
         }
     }
 
-    /// The usage without the far host's limit, which the other links of an uplink do not share.
-    pub fn bottleneck_usage(&self, now: Time) -> Usage {
+    /// The usage without the limits of the tunnel and the far host, which the other links of an uplink do not share.
+    pub fn uplink_usage(&self, now: Time) -> Usage {
+        self.usage_of(now, self.uplink_aside().unwrap_or(&self.bottleneck))
+    }
+
+    fn usage_of(&self, now: Time, bottleneck: &Bottleneck) -> Usage {
         let Load { bulk, bulk_flows, .. } = self.meter.load;
         // No train starts before an epoch's first tick, but a claim that comes sooner must still wait for one.
         let is_early = !self.is_up() && !self.passive && self.schedule.asked(now) > 0.0;
         let left = if now < self.closed_until {
             Some(0.0)
         } else {
-            self.bottleneck.left.or(self.bottleneck.packet_room()).map(|_| self.bottleneck.room())
+            bottleneck.left.or(bottleneck.packet_room()).map(|_| bottleneck.room())
         };
         Usage {
-            capacity: self.bottleneck.capacity(),
+            capacity: bottleneck.capacity(),
             left,
-
-            line_rate: self.bottleneck.rate(),
-            measured: self.bottleneck.is_measured(),
-            beside_hint: self.bottleneck.beside_hint(),
-            measuring: self.train.is_some()
-                || self.wants_train(now)
-                || is_early
-                || self.bottleneck.is_adjusting(),
-            policed: self.bottleneck.policed_at.is_some_and(|at| now - at < TROUBLED_FOR),
+            line_rate: bottleneck.rate(),
+            measured: bottleneck.is_measured(),
+            beside_hint: bottleneck.beside_hint(),
+            measuring: self.train.is_some() || self.wants_train(now) || is_early || bottleneck.is_adjusting(),
+            policed: bottleneck.policed_at.is_some_and(|at| now - at < TROUBLED_FOR),
             is_unechoed: false,
             offered: self.meter.load.offered(),
             bulk,
@@ -340,7 +330,7 @@ impl Capacity {
 
     /// The capacity, if sustained traffic or a hint has set it.
     pub fn limit(&self) -> Option<Rate> {
-        self.bottleneck.limit().map(Limit::capacity)
+        self.narrower_aside().unwrap_or(&self.bottleneck).limit().map(Limit::capacity)
     }
 
     /// Whether other people's traffic has lately been found on the tunnel.
@@ -518,7 +508,8 @@ impl Capacity {
         self.bulk_limit = bulk_limit;
         let bounds = Bounds {
             own: self.meter.load,
-            uplink: self.membership.map(|membership| membership.load),
+            uplink: self.sharing().map(|membership| membership.load),
+            of_uplink: self.pace_aside(now),
             surge: self.is_surging(now).then(|| self.flood(now).unwrap_or(UNHINDERED)),
             far_host: self.far_host.pace(now),
             bulk: bulk_limit.filter(|_| self.meter.load.offered() > LIGHT_DATA),

@@ -28,6 +28,8 @@ pub(super) struct Bounds {
     /// The link's own load, and that of its whole uplink if it shares one.
     pub own: Load,
     pub uplink: Option<Load>,
+    /// Its part of the pace of an uplink that is not its bottleneck.
+    pub of_uplink: Option<Rate>,
     /// The load has just surged, and this is the pace for it if it keeps out the hellos.
     pub surge: Option<Rate>,
     pub far_host: Option<Rate>,
@@ -46,7 +48,7 @@ pub(super) struct Pacer {
 impl Pacer {
     /// The link's pace, or `None` if its traffic need not go through the flow queue.
     pub fn pace(&mut self, now: Time, bottleneck: &Bottleneck, bounds: Bounds) -> Option<Rate> {
-        let Bounds { own, uplink, surge, far_host, bulk } = bounds;
+        let Bounds { own, uplink, of_uplink, surge, far_host, bulk } = bounds;
         let load = uplink.unwrap_or(own);
         let is_nearly_full =
             bottleneck.is_measured() && ALIKE * ALIKE * load.offered() > bottleneck.capacity();
@@ -64,7 +66,7 @@ impl Pacer {
         let of_line = is_queued.then(|| of_line.or(surge).unwrap_or(UNHINDERED));
         let of_bulk =
             bulk.map(|most| if own.bulk > 0.0 { (own.firm + most).min(UNHINDERED) } else { UNHINDERED });
-        [of_line, far_host, of_bulk].into_iter().flatten().reduce(Rate::min)
+        [of_line, of_uplink, far_host, of_bulk].into_iter().flatten().reduce(Rate::min)
     }
 
     pub fn note_train(&mut self, bytes: f64) {
@@ -125,7 +127,7 @@ pub(super) fn pace(limit: Limit, load: Load, backoff: f64) -> Option<Rate> {
 
 /// One link's part of an uplink's pace, given its `own` load and that of `all` the links. Firm traffic goes
 /// first, and bulk shares the rest by its weight.
-fn share(pace: Rate, own: Load, all: Load) -> Rate {
+pub(super) fn share(pace: Rate, own: Load, all: Load) -> Rate {
     let spare = pace - all.firm;
     if spare < 0.0 {
         // Even an idle link gets a small part, or its traffic could never start.

@@ -19,7 +19,7 @@ const RESTED_AFTER: Span = Span::secs(1);
 impl Capacity {
     /// The link's load, if there is enough of it to be a reason for a train. Otherwise it is zero.
     pub(super) fn busy_load(&self) -> Rate {
-        if self.meter.packets > BUSY || self.membership.is_some() {
+        if self.meter.packets > BUSY || self.sharing().is_some() {
             self.load().offered().max(self.meter.latest.offered() / ALIKE)
         } else {
             0.0
@@ -82,7 +82,7 @@ impl Capacity {
             now,
             &bottleneck,
             self.busy_load(),
-            (self.detector.jitter().max(self.detector.watch.trip_jitter), self.membership.is_some()),
+            (self.detector.jitter().max(self.detector.watch.trip_jitter), self.sharing().is_some()),
             allowance.most(),
         )?;
         allowance.has(now, order.price()).then_some((order, allowance))

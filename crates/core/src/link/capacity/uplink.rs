@@ -14,16 +14,18 @@
 //! A shaper's bucket lets trains through unfelt. The links behind it show themselves only by jamming together, and each
 //! then takes its share for its limit. Separate shapers may do that too. So such links are joined only once one of them
 //! has passed more than its share, and the sum of the shares is then the uplink's limit.
+//!
+//! A limit that only one link of an uplink runs into is [that tunnel's own](super::membership), and outlives any grouping.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::bottleneck::Bottleneck;
 use super::detector::NOTABLE_QUEUE;
 use super::estimate::{ALIKE, Limit, Line, ROUGHLY};
 use super::load::Load;
+use super::membership::{Membership, Role};
 use super::pace::LAG;
-use super::{ANSWERED_WITHIN, Capacity, Membership, UplinkId};
+use super::{ANSWERED_WITHIN, Capacity, UplinkId};
 use crate::link::allowance::Allowances;
 use crate::link::sample::Sample;
 use crate::{LinkId, Rate, Span, Time};
@@ -84,6 +86,7 @@ impl Uplinks {
         late: bool,
         links: &mut [Option<L>],
     ) {
+        self.groups.iter().for_each(|members| single_out(now, members, links));
         self.read_test(now, links);
         self.note_jam(now, links);
         self.join_jammed(now, links);
@@ -243,7 +246,7 @@ impl Uplinks {
             }
         }
         if !joined.is_empty() {
-            self.regroup(now, links);
+            self.regroup_with(now, &joined, links);
         }
     }
 
@@ -277,7 +280,7 @@ impl Uplinks {
                 if filling && link.filler.rate == 0.0 { Some(now) } else { link.beside_filler };
             hurt.extend(link.hurt_at.filter(|&at| now - at < ANSWERED_WITHIN).map(|at| (index, at)));
         }
-        let known = self.felt.len();
+        let (known, mut sharers) = (self.felt.len(), BTreeSet::new());
         for &(other, other_at) in &hurt {
             let (line, filled) = (at(links, other).bottleneck.line.rate, at(links, other).beside_filler);
             for (index, link) in each(links).filter(|(index, _)| *index != other) {
@@ -297,15 +300,26 @@ impl Uplinks {
                     && rate < ROUGHLY * line
                 {
                     self.felt.extend([(index, other), (other, index)].map(|pair| (pair, MISSES)));
+                    sharers.extend([index, other]);
                 }
             }
         }
         if self.felt.len() > known {
-            self.regroup(now, links);
+            self.regroup_with(now, &sharers, links);
         }
     }
 
     fn regroup<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
+        self.regroup_with(now, &BTreeSet::new(), links);
+    }
+
+    /// Makes the uplinks follow `felt`. The `sharers` have just been seen to fill one bottleneck together.
+    fn regroup_with<L: AsMut<Capacity>>(
+        &mut self,
+        now: Time,
+        sharers: &BTreeSet<usize>,
+        links: &mut [Option<L>],
+    ) {
         let mut groups: Vec<Vec<usize>> = Vec::new();
         for &(low, high) in
             self.felt.keys().filter(|&&(from, to)| from < to && self.felt.contains_key(&(to, from)))
@@ -321,17 +335,30 @@ impl Uplinks {
         // forget it.
         let is_whole =
             |old: &&Vec<usize>| groups.iter().any(|new| old.iter().all(|index| new.contains(index)));
+        each(links).for_each(|(_, link)| link.fall_in());
         for &index in self.groups.iter().filter(|old| !is_whole(old)).flatten() {
             let link = at(links, index);
             if !link.bottleneck.line.exact {
                 (link.bottleneck, link.schedule) = Default::default();
             }
+            if groups.iter().all(|new| !new.contains(&index)) {
+                link.leave();
+            }
         }
         for members in groups.iter().filter(|members| !self.groups.contains(members)) {
-            // Each member's limit was only what the other members left it. So a new uplink starts from the
-            // best-known line, and from what its members delivered together in a jam.
+            // The limit of a link that has filled the uplink beside others was only what those left it. So a new uplink
+            // starts from the best-known line, and from what its members delivered together in a jam. One that has
+            // merely gained or lost a member keeps its limit.
+            let shares = Vec::from_iter(
+                members.iter().map(|index| sharers.contains(index) || self.jams.contains_key(index)),
+            );
+            let known = members.iter().filter(|_| !shares.contains(&true)).find_map(|&index| {
+                let link = at(links, index);
+                let is_limited = link.bottleneck.limit().is_some_and(|limit| !limit.is_shared());
+                (link.membership.is_some() && is_limited).then_some(link.bottleneck)
+            });
+            let mut bottleneck = known.unwrap_or_default();
             let lines = members.iter().map(|&index| at(links, index).bottleneck.line);
-            let mut bottleneck = Bottleneck::default();
             bottleneck.line = lines.max_by_key(|line| (line.exact, line.rate as u64)).unwrap_or_default();
             let delivered = |link: &mut Capacity| {
                 link.detector.standing().filter(|_| link.leads()).map(|it| it.delivered())
@@ -350,23 +377,60 @@ impl Uplinks {
             }
             // Earlier samples count only one link's traffic.
             bottleneck.interrupt(now);
-            for &index in members {
-                let link = at(links, index);
-                (link.bottleneck, link.schedule.last_with_feelers) = (bottleneck, None);
+            for (&index, was_a_share) in members.iter().zip(shares) {
+                at(links, index).join(now, bottleneck, was_a_share);
             }
         }
         each(links).for_each(|(_, link)| link.membership = None);
         self.groups = groups;
+        self.groups.iter().for_each(|members| assign_roles(now, members, links));
+    }
+}
+
+/// Gives an uplink's new limit to its leader alone, if none of the other links has felt the trouble that set it.
+fn single_out<L: AsMut<Capacity>>(now: Time, members: &[usize], links: &mut [Option<L>]) {
+    let has_news = |link: &mut Capacity| link.leads_uplink() && link.bottleneck.has_new_limit(now);
+    let Some(leader) = members.iter().copied().find(|&index| has_news(at(links, index))) else { return };
+    let own = at(links, leader).detector.clone();
+    let is_alone =
+        members.iter().all(|&index| index == leader || !at(links, index).detector.has_trouble_of(&own));
+    if let Some(share) = own.own_share().filter(|_| is_alone) {
+        let link = at(links, leader);
+        let own = link.bottleneck.hand_over_limit(now, share, link.aside.as_deref());
+        link.aside = Some(Box::new(own));
+        assign_roles(now, members, links);
+    }
+}
+
+/// Tells each link of an uplink what the others have sent, and gives it its role.
+fn act_as_one<L: AsMut<Capacity>>(now: Time, members: &[usize], links: &mut [Option<L>]) {
+    assign_roles(now, members, links);
+    let sent: u64 = members.iter().map(|&index| at(links, index).sent_in_tick).sum();
+    for &index in members {
+        let link = at(links, index);
+        if link.sharing().is_some() {
+            link.siblings_sent = link.siblings_sent.wrapping_add(sent - link.sent_in_tick);
+        }
     }
 }
 
 /// Picks the link that leads an uplink, and copies what the leader knows of the bottleneck to all the
 /// members. The link that carries the most leads, but it must carry twice as much as the present leader to
-/// take over.
-fn act_as_one<L: AsMut<Capacity>>(now: Time, members: &[usize], links: &mut [Option<L>]) {
+/// take over. A link that stands apart never leads.
+fn assign_roles<L: AsMut<Capacity>>(now: Time, members: &[usize], links: &mut [Option<L>]) {
     let load: Load = members.iter().map(|&index| at(links, index).meter.load).sum();
-    let sent: u64 = members.iter().map(|&index| at(links, index).sent_in_tick).sum();
-    let led = members.iter().copied().find(|&index| at(links, index).membership.is_some_and(|it| it.leads));
+    let led = members.iter().copied().find(|&index| at(links, index).leads_uplink());
+    let source = at(links, led.unwrap_or(members[0]));
+    source.fall_in();
+    let (bottleneck, id) = (source.bottleneck, UplinkId(LinkId(members[0] as u16)));
+    for &index in members {
+        let link = at(links, index);
+        link.fall_in();
+        (link.bottleneck, link.membership) = (bottleneck, Some(Membership { id, load, role: Role::Follows }));
+        link.stand_apart_if_narrower(now);
+    }
+    let members =
+        Vec::from_iter(members.iter().copied().filter(|&index| at(links, index).sharing().is_some()));
     let weight = |index: &usize| {
         let link = at(links, *index);
         // A link that loses more than the others has a loss of its own, and so makes a poor leader. But a
@@ -379,16 +443,11 @@ fn act_as_one<L: AsMut<Capacity>>(now: Time, members: &[usize], links: &mut [Opt
             (carried * if Some(*index) == led { 2.0 } else { 1.0 }) as u64,
         )
     };
-    let leader = members.iter().copied().max_by_key(weight).unwrap_or(members[0]);
-    let Capacity { bottleneck, mut schedule, .. } = *at(links, led.unwrap_or(leader));
+    let Some(leader) = members.iter().copied().max_by_key(weight) else { return };
+    let mut schedule = at(links, led.unwrap_or(leader)).schedule;
     members.iter().for_each(|&index| schedule.merge(now, &at(links, index).schedule));
-    for &index in members {
-        let link = at(links, index);
-        (link.bottleneck, link.schedule) = (bottleneck, schedule);
-        link.siblings_sent = link.siblings_sent.wrapping_add(sent - link.sent_in_tick);
-        let id = UplinkId(LinkId(members[0] as u16));
-        link.membership = Some(Membership { id, load, leads: index == leader });
-    }
+    members.iter().for_each(|&index| at(links, index).schedule = schedule);
+    at(links, leader).membership = Some(Membership { id, load, role: Role::Leads });
 }
 
 #[cfg(test)]
