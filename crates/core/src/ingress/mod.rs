@@ -59,10 +59,10 @@ use self::steps::{URGENT, links};
 use self::stranded::Stranded;
 use self::switch::Switch;
 pub(crate) use self::view::View;
-use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED, Shift};
+use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::vector::{Vector, spans_last_resort};
-use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release, ShiftKind};
+use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release};
 use crate::{DetourView, Flow, FlowKind, Metric, NodeId, PathId, RuleId, Span, Time};
 
 /// The shortest time between probes of a path. A route with more flows is probed more often, because it gains
@@ -349,7 +349,6 @@ impl Ingress {
             self.monitor.tick(node, &mut self.cx.probes);
             self.baselines.tick(node);
             self.find_protected(node);
-            self.review_lifted(node);
         }
         if now < self.next_comparison || !node.vector.law.detours {
             return;
@@ -507,32 +506,15 @@ impl Ingress {
         }
     }
 
-    pub fn hear_shift(&mut self, node: &mut View<'_>, tunnel: Tunnel, age: Span, kind: ShiftKind) {
-        let shift = Shift { since: node.now - (age + NOTICE_TAKES), kind };
-        self.entries.values().for_each(|entry| entry.route.hear_shift(node, tunnel, shift));
-        self.review_lifted(node);
+    pub fn hear_policer(&mut self, node: &mut View<'_>, tunnel: Tunnel, age: Span) {
+        let since = node.now - (age + NOTICE_TAKES);
+        self.entries.values().for_each(|entry| entry.route.hear_policer(node, tunnel, since));
     }
 
     pub fn hear_dropped(&mut self, node: &mut View<'_>, dest: NodeId, tunnel: Tunnel, to: NodeId) {
         if node.vector.law.detours && !node.flows(dest).is_empty() {
             self.with(node, dest, |entry, node, cx| {
                 entry.route.hear_dropped(node, cx, Step { tunnel, to, cost: Metric::ZERO })
-            });
-        }
-    }
-
-    /// Has the routes whose holds a shift has lifted look for shorter paths at once.
-    fn review_lifted(&mut self, node: &mut View<'_>) {
-        let now = node.now;
-        let is_due = |it: &Entry| {
-            it.route.has_detours() && it.negotiation.is_none() && now - it.reviewed >= SLOWEST_REFRESH / 2
-        };
-        let lifted =
-            self.entries.iter().filter(|(dest, it)| node.vector.is_lifted(now, **dest) && is_due(it));
-        for dest in lifted.map(|it| *it.0).collect::<Vec<_>>() {
-            self.with(node, dest, |entry, node, cx| {
-                (entry.negotiation, entry.reviewed) =
-                    (Some(Negotiation::review(node, cx, &entry.route)), now);
             });
         }
     }

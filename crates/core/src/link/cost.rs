@@ -21,7 +21,7 @@ const BAND: Span = Span(300);
 const BAND_DIVISOR: u64 = 32;
 /// A change of the distance, or a correction just after a large change, is followed in steps this many times
 /// smaller than the band. A jump of this many bands counts as a large change.
-pub(super) const FINER: u64 = 6;
+const FINER: u64 = 6;
 /// The cost follows the mean of up to this many samples, which take about six seconds.
 const SAMPLES: u64 = 32;
 

@@ -13,7 +13,7 @@
 use crate::{Metric, Span, Time};
 
 /// How long a longer round trip must last to count as distance.
-pub(super) const RISE_AFTER: Span = Span::secs(3);
+const RISE_AFTER: Span = Span::secs(3);
 /// The number of samples in a running median, which is about two seconds of hellos.
 const RECENT: usize = 9;
 /// The jitter is a mean over up to this many samples.

@@ -11,7 +11,6 @@ use super::grace::Asked;
 use super::liveness::{HELLO_INTERVAL, Liveness, MOST_PATIENCE};
 use super::rest::Rest;
 use super::sample::{Mark, Sample, Sampler, Sent, USUAL_LENGTH};
-use super::shift::{Setting, Shift, Shifts, Trip};
 use super::slew::Slew;
 use crate::wire::{Echo, Hello};
 use crate::{Arrival, Count, Port, Span, Time};
@@ -39,9 +38,6 @@ pub(crate) struct Epoch {
     pub cost: DelayCost,
     pub(super) slew: Slew,
     busy_delay: BusyDelay,
-    shifts: Shifts,
-    /// A shift that the next review is to report.
-    pub shift: Option<Shift>,
     pub arriving_train: Arrivals,
     pub sender: SegmentSender,
     pub receiver: SegmentReceiver,
@@ -84,8 +80,8 @@ pub(crate) struct Epoch {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Echoed {
     pub sample: Option<Sample>,
-    /// The hello's round trip and the queue that it met on its way out, unless its timing is in doubt.
-    timed: Option<(Trip, Span)>,
+    /// When the echo came, and the queue that the hello met on its way out, unless its timing is in doubt.
+    timed: Option<(Time, Span)>,
     /// When the link was suspended, if it still was when the echo came.
     pub outage: Option<Time>,
     pub rtt: Span,
@@ -127,8 +123,6 @@ impl Epoch {
             cost: DelayCost::new(now, rtt),
             slew: Slew::default(),
             busy_delay: BusyDelay::default(),
-            shifts: Shifts::new(Trip { at: now, rtt, outbound }),
-            shift: None,
             arriving_train: Arrivals::default(),
             sender: SegmentSender::default(),
             receiver: SegmentReceiver::default(),
@@ -221,7 +215,7 @@ impl Epoch {
             let is_loaded = capacity.may_keep_a_queue(now) || self.neighbour_saturated;
             let queue = self.delay.sample(now, rtt, outbound, is_loaded);
             let is_feeler = capacity.hear_echo(left, queue, self.delay.jitter());
-            (!is_feeler).then_some((Trip { at: now, rtt, outbound }, queue))
+            (!is_feeler).then_some((now, queue))
         });
         self.queue = timed.map_or(self.queue, |(_, queue)| queue);
         let sample = self.sampler.advance(Mark { left, sent, echo, queue: self.queue });
@@ -229,19 +223,9 @@ impl Epoch {
     }
 
     /// Lets the cost follow the delay that an echoed hello met, as far as our own load cannot have caused it.
-    /// `usual_loss` needs no queue to explain it, and `lateness` is how late this host's timers have lately run.
-    pub(super) fn follow_delay(
-        &mut self,
-        echoed: Echoed,
-        fullness: Fullness,
-        usual_loss: f64,
-        lateness: Span,
-    ) {
-        let Echoed { sample, timed: Some((trip, queue)), jitter, .. } = echoed else { return };
-        let is_loaded = fullness == Fullness::Full || self.neighbour_saturated;
-        let setting =
-            Setting { jitter, is_loaded, packets: sample.map(|it| it.all).unwrap_or_default(), usual_loss };
-        self.shift = self.shifts.observe(trip, setting).or(self.shift);
+    /// `lateness` is how late this host's timers have lately run.
+    pub(super) fn follow_delay(&mut self, echoed: Echoed, fullness: Fullness, lateness: Span) {
+        let Echoed { sample, timed: Some((at, queue)), jitter, .. } = echoed else { return };
         let (least, delay) = (self.delay.base() / 2, self.delay.one_way(queue));
         // News makes hosts run late. So a delay that this host's lateness can explain must not raise the
         // cost, which would be more news.
@@ -260,8 +244,8 @@ impl Epoch {
             _ => Span::ZERO,
         };
         let met = Met { least, delay, jitter, most_foreign };
-        self.rest.timed(trip.at, self.cost.is_surprised_by(met));
-        self.cost.sample(trip.at, met);
+        self.rest.timed(at, self.cost.is_surprised_by(met));
+        self.cost.sample(at, met);
     }
 
     /// The length of a silence that has ended since the last call, if the neighbour's beats or answers should have

@@ -22,7 +22,6 @@ mod observed;
 mod relapses;
 mod rest;
 mod sample;
-mod shift;
 mod slew;
 mod verdict;
 
@@ -41,7 +40,6 @@ pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 pub use observed::Observed;
 pub(crate) use relapses::LONGEST_SHUN;
-pub(crate) use shift::Shift;
 
 use self::capacity::Capacity;
 use self::channel::{SegmentSender, Timing};
@@ -53,7 +51,7 @@ use self::liveness::Leniency;
 use self::relapses::{Fault, Relapses};
 use self::rest::RESTING_PATIENCE;
 use crate::types::rivals::RivalCost;
-use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding, PathSkew, ShiftKind};
+use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding, PathSkew};
 use crate::{
     Arrival, Condition, Directions, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId, Port,
     Rate, Reading, Span, Time,
@@ -118,7 +116,8 @@ pub(crate) struct Link {
 pub(crate) struct Review {
     /// When the link failed or resumed, if it has. Either is a change of topology.
     pub changed_at: Option<Time>,
-    pub shift: Option<Shift>,
+    /// When traffic ran into a policer that was not known, if it has.
+    pub policed_at: Option<Time>,
     /// The link has again lost much of its data while its tests passed, so those cannot show when it is mended.
     pub drops_unseen: bool,
     pub new_condition: Option<Condition>,
@@ -253,7 +252,7 @@ impl Link {
         let fullness = self.verdict(arrival.at).fullness;
         if let Some(epoch) = &mut self.epoch {
             if let Some(echoed) = echoed {
-                epoch.follow_delay(echoed, fullness, self.capacity.usual_loss(), self.host.lateness);
+                epoch.follow_delay(echoed, fullness, self.host.lateness);
                 if self.health.beats_wanted() > 0 {
                     epoch.liveness.beat(arrival.at);
                 }
@@ -564,12 +563,6 @@ impl Link {
     /// before reading the cost.
     pub fn review(&mut self, now: Time, host: Host) -> Option<Review> {
         self.host = host;
-        let shift = self
-            .epoch
-            .as_mut()?
-            .shift
-            .take()
-            .or(self.capacity.take_policer().map(|since| Shift { since, kind: ShiftKind::Policed }));
         if let Some(length) = self.epoch.as_mut()?.take_silence(self.relapses.awaits_stalls(now)) {
             self.judge_silence(now, length);
         }
@@ -601,7 +594,7 @@ impl Link {
         };
         Some(Review {
             changed_at: changed_at.max(self.failed_at.take()),
-            shift,
+            policed_at: self.capacity.take_policer(),
             drops_unseen: std::mem::take(&mut self.drops_unseen),
             new_condition: (condition != was).then_some(condition),
             suspect: epoch.liveness.is_suspect(now),

@@ -45,7 +45,6 @@ pub(crate) use self::relay::{granted, has_jumped};
 pub(crate) use self::room::FILL;
 use self::shedding::Shedding;
 pub(crate) use self::view::View;
-use crate::link::Shift;
 use crate::wire::{Elasticity, Hop, Offer, Probe};
 use crate::{LinkId, Metric, NodeId, Rate, Time, Usage};
 
@@ -67,8 +66,8 @@ enum Newcomer {
 
 #[derive(Clone, Default)]
 pub(crate) struct Owner {
-    /// The links that have shifted for the worse, until the ingresses of their detours have been told.
-    shifts: Vec<(LinkId, Shift)>,
+    /// The links that have shown a new policer, and when, until the ingresses of their detours have been told.
+    pub policers: Vec<(LinkId, Time)>,
     /// The links that drop data which their tests do not show, until their senders have been told.
     pub droppers: Vec<LinkId>,
     accounts: BTreeMap<Queue, Account>,

@@ -10,7 +10,7 @@ use super::queues::{queues, repair_rate};
 use super::room::{BRIM, FILL, REPAIR_FILL};
 use super::view::View;
 use super::{Newcomer, Owner, Watchers};
-use crate::link::{NEARLY_FAILED, Shift};
+use crate::link::NEARLY_FAILED;
 use crate::vector::Lane;
 use crate::wire::{
     Age, Body, Branch, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose, ROUNDING, ShiftKind,
@@ -291,11 +291,7 @@ impl Owner {
         }
     }
 
-    pub fn note_shift(&mut self, link: LinkId, shift: Shift) {
-        self.shifts.extend((shift.kind != ShiftKind::Shorter).then_some((link, shift)));
-    }
-
-    /// Finds the links that have gone down, become far worse or shifted for the worse, and tells the ingresses whose
+    /// Finds the links that have gone down, become far worse or shown a policer, and tells the ingresses whose
     /// detours cross them.
     pub fn report_failures(&mut self, node: &mut View<'_>) {
         std::mem::take(&mut self.droppers).into_iter().for_each(|link| tell_of_drops(node, link));
@@ -315,10 +311,10 @@ impl Owner {
                 self.watchers.remove(&link);
             }
         }
-        for (link, Shift { since, kind }) in std::mem::take(&mut self.shifts) {
+        for (link, since) in std::mem::take(&mut self.policers) {
             let watchers = self.watchers.get(&link).into_iter().flat_map(|it| it.until.keys());
             for ingress in watchers.map(|it| it.0).collect::<BTreeSet<_>>() {
-                node.notify(ingress, Body::Shifted { link, age: node.now - since, kind });
+                node.notify(ingress, Body::Shifted { link, age: node.now - since, kind: ShiftKind::Policed });
             }
         }
     }

@@ -210,7 +210,7 @@ impl Router {
                 traffic.ingress.note_record(now, vector, part.node);
                 vector.hear_record(now, id, part);
             }
-            Message::Shifted(news) => vector.hear_shift(now, id, written, &news),
+            Message::Shifted(news) => vector.hear_policer(now, id, written, &news),
             Message::Clash { dest, hops } => vector.hear_clash(now, dest, hops),
             Message::Subscribe { node, digest } => {
                 traffic.ingress.cx.map.hear_subscription(now, vector, id, node, digest)

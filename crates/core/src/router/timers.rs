@@ -255,9 +255,9 @@ impl Router {
         if let Some(since) = review.changed_at {
             self.vector.open_window(since, id);
         }
-        if let Some(shift) = review.shift {
-            self.vector.note_shift(now, id, shift);
-            self.traffic.owner.note_shift(id, shift);
+        if let Some(since) = review.policed_at {
+            self.vector.note_policer(now, id, since);
+            self.traffic.owner.policers.push((id, since));
         }
         self.traffic.owner.droppers.extend(review.drops_unseen.then_some(id));
         if let Some(condition) = review.new_condition {

@@ -10,7 +10,9 @@ use crate::map::Tunnel;
 use crate::owner::{self, Owner, RepairLoad};
 use crate::readings::Readings;
 use crate::vector::{Lane, Vector};
-use crate::wire::{Body, Elasticity, Era, MAX_HOPS, Message, Notice, Poll, Probe, Purpose, Receipt};
+use crate::wire::{
+    Body, Elasticity, Era, MAX_HOPS, Message, Notice, Poll, Probe, Purpose, Receipt, ShiftKind,
+};
 use crate::{LinkId, Meter, Span, Time};
 
 /// On its first so many hops, a routine poll or receipt waits to travel with a hello.
@@ -84,7 +86,7 @@ impl Traffic {
             map.note_traits(links.link_ids().filter_map(|link| Some((link, links.traits(link)?))));
             self.ingress.cx.map.tend(parts.now, parts.vector);
             self.ingress.tick(&mut parts.ingress());
-            parts.vector.tell_shifts(parts.now);
+            parts.vector.tell_policers(parts.now);
             parts.vector.flush(parts.now);
         }
     }
@@ -184,9 +186,10 @@ impl Traffic {
             Body::Evict { link, dest } => {
                 self.ingress.hear_eviction(&mut parts.ingress(), Tunnel { owner: from, link }, dest)
             }
-            Body::Shifted { link, age, kind } => {
-                self.ingress.hear_shift(&mut parts.ingress(), Tunnel { owner: from, link }, age, kind)
+            Body::Shifted { link, age, kind: ShiftKind::Policed } => {
+                self.ingress.hear_policer(&mut parts.ingress(), Tunnel { owner: from, link }, age)
             }
+            Body::Shifted { .. } => {}
             Body::Dropped { dest, link, to } => {
                 self.ingress.hear_dropped(&mut parts.ingress(), dest, Tunnel { owner: from, link }, to)
             }

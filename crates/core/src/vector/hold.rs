@@ -2,17 +2,15 @@
 //!
 //! A route that changes for a mere gain starts its *hold*, and may not change again for a minute. A route whose next
 //! hop is gone is repaired whatever its hold. Any other change within the hold needs an [`Excuse`].
+//! A change of a tunnel's delay is none, since a delay that swings would then move routes twice a minute.
 //!
 //! The hold binds the route's flows too, although they may be on detours. An ingress asks for their [`Freedom`], and
 //! calls [`Vector::begin_move`] before it moves any. Flows that a failed path drops leave it whatever their hold.
 
 use super::Vector;
 use super::dest::{Dest, bit};
-use super::margins::is_large_gain;
-use super::shifts::News;
 use super::slots::Slot;
 use crate::link::FAILED;
-use crate::wire::ShiftKind;
 use crate::{LinkId, NodeId, Span, Time};
 
 /// The length of a settling window: how long after a change of topology routes may change in spite of their
@@ -35,10 +33,6 @@ pub(super) enum Excuse {
     Topology,
     /// Its path has a hole or loses over half, and another does not. The change starts a new hold.
     Dark,
-    /// A tunnel on its path has just become longer, or one on a far better path shorter. The old path still works, so
-    /// the route asks for room as usual. The change starts a hold that no other shift lifts. So however many tunnels
-    /// swing, a route changes at most twice a minute.
-    Shift,
     /// A tunnel on its path has just shown its first policer, which only traffic could reveal. Flows may leave the
     /// overflow, which starts a new hold. Nothing may change for a gain.
     Policer,
@@ -78,7 +72,6 @@ pub(crate) struct Freedom {
     on_vector: Span,
     reported: Span,
     pub hold_left: Span,
-    is_lifted: bool,
     pub has_met_policer: bool,
 }
 
@@ -103,7 +96,7 @@ impl Freedom {
 
     /// Whether a flow that has moved within the hold may move again.
     pub fn may_move_again(&self) -> bool {
-        self.is_settling() || self.is_lifted || self.has_met_policer
+        self.is_settling() || self.has_met_policer
     }
 
     fn excuse(&self, motive: Motive) -> Option<Excuse> {
@@ -116,7 +109,7 @@ impl Freedom {
             Motive::Overflow { .. } if self.excused_for() > Span::ZERO => Some(Excuse::Displaced),
             Motive::Overflow { is_own_doing: true } => Some(Excuse::Growth),
             Motive::Overflow { .. } if self.has_met_policer => Some(Excuse::Policer),
-            _ => self.is_lifted.then_some(Excuse::Shift),
+            _ => None,
         }
     }
 }
@@ -130,17 +123,11 @@ impl Vector {
     /// The freedom of the flows to `dest`, which last `used` the vector's path then.
     pub fn freedom(&self, now: Time, dest: NodeId, flows: FlowHold, used: Time) -> Freedom {
         let borne = |window: Span| if bears(used, now + window) { window } else { Span::ZERO };
-        let is_lifted = self.is_lifted(now, dest);
         Freedom {
             settling: borne(self.window(now, dest)),
             on_vector: borne(self.spill_window(now, dest)),
             reported: flows.reported_until - now,
-            hold_left: if is_lifted {
-                Span::ZERO
-            } else {
-                self.hold_left(now, dest).max(flows.held_until - now)
-            },
-            is_lifted,
+            hold_left: self.hold_left(now, dest).max(flows.held_until - now),
             has_met_policer: self.has_met_policer(now, dest),
         }
     }
@@ -159,55 +146,18 @@ impl Vector {
         match () {
             () if self.is_settling(now, slot) => Some(Excuse::Topology),
             () if self.is_dark(slot) => Some(Excuse::Dark),
-            () if self.is_shifted(now, slot) => Some(Excuse::Shift),
             () => None,
         }
     }
 
-    /// Whether a shift lifts the hold, and makes another next hop far better.
-    fn is_shifted(&self, now: Time, slot: Slot) -> bool {
-        self.unanswered(now, slot, slot).filter(|news| self.lifts(slot, news)).is_some_and(|news| {
-            self.better_at(slot).is_some_and(|(best, gain)| {
-                let is_shorter = news.shift.kind == ShiftKind::Shorter;
-                is_large_gain(gain, best.metric) && is_shorter == (best.link == news.link)
-            })
-        })
-    }
-
-    /// The route's latest shift, unless a change has answered it: one of the route, or of its member `own`.
-    fn unanswered(&self, now: Time, slot: Slot, own: Slot) -> Option<&News> {
-        self.shifted.get(&slot).filter(|News { shift, .. }| {
-            let hold_until = self.dests[slot].hold_until.max(self.dests[own].hold_until);
-            now < shift.since + SETTLING && hold_until <= shift.since + self.law.hold
-        })
-    }
-
-    /// Whether the shift frees the route for any change. A fall does not bring it back to the path that it has left. If
-    /// that path swings, the next rise would find the route with no lift to spare.
-    fn lifts(&self, slot: Slot, news: &News) -> bool {
-        !self.firm.contains_key(&slot)
-            && match news.shift.kind {
-                ShiftKind::Longer => true,
-                ShiftKind::Shorter => self.dests[slot].left != Some(news.link),
-                ShiftKind::Policed => false,
-            }
-    }
-
-    /// Whether `bears` accepts an unanswered shift of the route to `dest`, or of the group's route that it follows.
-    fn has_shift(&self, now: Time, dest: NodeId, bears: impl Fn(Slot, &News) -> bool) -> bool {
-        let Some(own) = self.slot(dest).filter(|_| !self.shifted.is_empty()) else { return false };
-        let mut slots = self.way(dest).into_iter().chain([own]);
-        slots.any(|slot| self.unanswered(now, slot, own).is_some_and(|news| bears(slot, news)))
-    }
-
-    /// Whether a shift lets the flows to `dest` move once, as if there were no hold.
-    pub fn is_lifted(&self, now: Time, dest: NodeId) -> bool {
-        self.has_shift(now, dest, |slot, news| self.lifts(slot, news))
-    }
-
+    /// Whether the route to `dest`, or the group's route that it follows, has just met a policer. A change of either
+    /// route since then has been its one retreat.
     fn has_met_policer(&self, now: Time, dest: NodeId) -> bool {
-        self.has_shift(now, dest, |_, news| {
-            news.shift.kind == ShiftKind::Policed && now < news.shift.since + RETREAT
+        let Some(own) = self.slot(dest).filter(|_| !self.policed.is_empty()) else { return false };
+        self.way(dest).into_iter().chain([own]).any(|slot| {
+            let hold_until = self.dests[slot].hold_until.max(self.dests[own].hold_until);
+            let news = self.policed.get(&slot);
+            news.is_some_and(|it| now < it.since + RETREAT && hold_until <= it.since + self.law.hold)
         })
     }
 
@@ -217,11 +167,9 @@ impl Vector {
         slots.map(|slot| self.dests[slot].settle_until - now).max().unwrap_or_default()
     }
 
-    /// What is left of the route's hold, even if a settling window lets the route change meanwhile. It is zero
-    /// while a shift lifts the hold.
+    /// What is left of the route's hold, even if a settling window lets the route change meanwhile.
     pub fn hold_left(&self, now: Time, dest: NodeId) -> Span {
-        let slot = self.slot(dest).filter(|_| !self.is_lifted(now, dest));
-        slot.map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
+        self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
     }
 
     /// When the next hop changed, if the route is still on the hold that this started.
@@ -248,7 +196,7 @@ impl Vector {
     }
 
     /// Whether the route left this link less than a hold ago, so that none of its flows may be sent back
-    /// there. A settling window lifts that ban, and so do a shift and a path in use that has failed.
+    /// there. A settling window lifts that ban, and so does a path in use that has failed.
     /// A route that went round a suspect link asked for no room, so flows that `spill` may return to that one.
     /// So may those that retreat from a new policer.
     pub fn has_left(&self, now: Time, dest: NodeId, link: LinkId, spill: bool) -> bool {
@@ -256,7 +204,6 @@ impl Vector {
         self.way(dest).is_some_and(|slot| self.dests[slot].left == Some(link) && !is_excused(slot))
             && now - self.changed(dest) < self.law.hold + if spill { Span::ZERO } else { ONE_MOVE }
             && self.metric(dest) < FAILED
-            && !self.is_lifted(now, dest)
             && !(spill && self.has_met_policer(now, dest))
             && self.window(now, dest).max(self.link_window(now, link)) == Span::ZERO
     }
@@ -297,11 +244,7 @@ impl Vector {
         let member = self.dests[slot].member;
         let group = member.group.filter(|_| member.listings > 0).and_then(|it| self.group_slot(it));
         for slot in group.into_iter().chain([slot]) {
-            let dest = &mut self.dests[slot];
-            if now < dest.hold_until && self.shifted.contains_key(&slot) {
-                self.firm.insert(slot, now + self.law.hold);
-            }
-            dest.hold_until = now + self.law.hold;
+            self.dests[slot].hold_until = now + self.law.hold;
         }
     }
 

@@ -22,11 +22,11 @@ mod message_queue;
 mod metered;
 mod outbox;
 mod peer;
+mod policers;
 mod records;
 mod request;
 mod select;
 mod sending;
-mod shifts;
 mod slots;
 mod sweep;
 mod too_far;
@@ -135,10 +135,8 @@ pub(crate) struct Vector {
     /// The routes that have gone round a suspect or failing link without asking for room. Until the time given,
     /// their flows may leave a full tunnel in spite of their hold.
     evaded: BTreeMap<Slot, Time>,
-    /// The routes that a shift has lately borne on.
-    shifted: BTreeMap<Slot, shifts::News>,
-    /// The routes whose hold a shift has lifted, and until when no other may.
-    firm: BTreeMap<Slot, Time>,
+    /// The routes whose traffic has lately met a new policer.
+    policed: BTreeMap<Slot, policers::News>,
     /// Destinations to which the map no longer shows a way.
     doubts: BTreeMap<Slot, Doubt>,
     /// The neighbours' routes that have too many hops, by destination.
@@ -195,8 +193,7 @@ impl Vector {
             starved: BTreeSet::new(),
             evading: BTreeMap::new(),
             evaded: BTreeMap::new(),
-            shifted: BTreeMap::new(),
-            firm: BTreeMap::new(),
+            policed: BTreeMap::new(),
             doubts: BTreeMap::new(),
             too_far: BTreeSet::new(),
             pending: BTreeMap::new(),
@@ -290,8 +287,7 @@ impl Vector {
             false => self.slots[usize::from(id.0)] = 0,
         }
         self.doubts.remove(&slot);
-        self.shifted.remove(&slot);
-        self.firm.remove(&slot);
+        self.policed.remove(&slot);
         self.retracted_by.remove(&slot);
         self.dests[slot] = Dest { row, ..Dest::new(VACANT) };
         self.free_slots.push(slot);

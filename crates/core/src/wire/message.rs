@@ -100,7 +100,7 @@ pub struct Update {
     pub edition: Option<Edition>,
 }
 
-/// How a tunnel that still works has changed for good.
+/// How a tunnel that still works has changed for good. Only version 0.5.0 tells of a new length, and that is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ShiftKind {
     Longer = 0,

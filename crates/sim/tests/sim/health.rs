@@ -110,7 +110,7 @@ fn a_new_epoch_does_not_clear_a_black_hole() {
 }
 
 #[test]
-fn the_hold_yields_to_a_tunnel_that_turns_lossy_or_slower() {
+fn the_hold_yields_to_a_tunnel_that_turns_lossy_but_not_to_one_that_turns_slower() {
     let faults = [
         ("loss", 0.1, 0.0),
         ("loss", 0.2, 0.0),
@@ -124,9 +124,9 @@ fn the_hold_yields_to_a_tunnel_that_turns_lossy_or_slower() {
         let events = json!([long, short, set(40.0, field, json!(bad)), set(110.0, field, json!(good))]);
         let run = Run::new(1, 180, None, json!([flow("a", "z", 5.0)]), events);
         assert!(matches!(run.takes(20.0, "f")[..], [at, ..] if at < 40.0), "{field}");
-        // It takes some seconds to tell a longer path from a queue.
-        run.assert_away(40.0, if field == "delay_ms" { 5.0 } else { 3.0 }, 110.0);
-        assert!(run.takes(40.0, "s")[0] < 45.0, "{field}");
+        // A longer path is left as soon as the hold is over.
+        run.assert_away(40.0, if field == "delay_ms" { 43.0 } else { 3.0 }, 110.0);
+        assert_eq!(run.takes(40.0, "s")[0] > 80.0, field == "delay_ms", "{field}");
     }
 }
 

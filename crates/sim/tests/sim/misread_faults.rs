@@ -159,9 +159,7 @@ fn assert_held_behind(fault: &str, value: Value) {
     for seed in 0..8 {
         let run = Run::unjudged(seed, &scenario(90, tunnels.clone(), flows.clone(), events.clone()));
         let moves = run.times(30.0, &["flow 0", "moved"]);
-        // The swings themselves lift the hold once, and only after they have lasted for 3 s.
-        let is_shift = |at: &f64| at % 10.0 >= 3.0;
-        assert!(moves.len() <= 2 && moves.iter().skip(1).all(is_shift), "seed {seed}: {moves:?}");
+        assert!(moves.len() <= 1, "seed {seed}: {moves:?}");
     }
 }
 

@@ -1,4 +1,4 @@
-//! The hold yields to a lasting change of a tunnel's delay, and to no queue.
+//! The hold yields to no change of a tunnel's delay, but a route follows one as soon as its hold ends.
 
 use neap_scenario::Scenario;
 use serde_json::{Value, json};
@@ -24,9 +24,10 @@ fn delay((at_s, ms): (u32, u32)) -> Value {
 }
 
 #[test]
-fn a_flow_on_hold_leaves_a_path_that_has_become_longer_two_hops_on() {
-    let moves = moves(160, json!([(20, 3), (40, 75), (110, 3), (135, 75)].map(delay)));
-    assert!(matches!(moves[..], [20.0..25.0, 40.0..45.0, 110.0..115.0, 135.0..140.0]), "{moves:?}");
+fn a_flow_leaves_a_path_that_has_become_longer_two_hops_on_as_soon_as_its_hold_ends() {
+    let moves = moves(230, json!([(20, 3), (40, 75), (150, 3), (175, 75)].map(delay)));
+    assert!(matches!(moves[..], [20.0..25.0, _, 150.0..155.0, _]), "{moves:?}");
+    assert!(moves.chunks(2).all(|it| (60.0..63.0).contains(&(it[1] - it[0]))), "{moves:?}");
 }
 
 #[test]
@@ -36,12 +37,12 @@ fn a_flow_waits_for_its_hold_before_it_returns_to_a_path_that_has_become_short_a
 }
 
 #[test]
-fn a_path_that_swings_moves_a_flow_at_most_twice_a_minute() {
+fn a_path_that_swings_moves_a_flow_at_most_once_a_minute() {
     for half_period_s in [4, 7, 20, 35] {
         let swings = (20..260).step_by(half_period_s).zip([3, 75].into_iter().cycle());
         let moves = moves(260, swings.map(delay).collect());
-        let is_calm = moves.windows(3).all(|it| it[2] - it[0] >= 60.0);
-        assert!(moves.len() > 3 && is_calm, "{moves:?} every {half_period_s} s");
+        let is_calm = moves.windows(2).all(|it| it[1] - it[0] >= 60.0);
+        assert!(moves.len() > 1 && is_calm, "{moves:?} every {half_period_s} s");
     }
 }
 
@@ -57,12 +58,17 @@ fn other_peoples_queue_lifts_no_hold() {
 }
 
 #[test]
-fn a_flow_that_has_just_moved_takes_a_still_shorter_path_that_opens() {
+fn a_flow_that_has_just_moved_takes_a_still_shorter_path_as_soon_as_its_hold_ends() {
     let ways = [("a", "z", 40), ("a", "b", 40), ("b", "z", 5), ("a", "c", 40), ("c", "z", 1)];
     let falls = [(20, "b", 15), (25, "c", 2)];
     let events =
         falls.map(|(at_s, b, ms)| json!({"at_s": at_s, "do": "set", "a": "a", "b": b, "delay_ms": ms}));
     let tunnels = json!(ways.map(|(a, b, ms)| tunnel(a, b, ms)));
-    let report = run(&scenario(90, tunnels, json!([flow("a", "z", 1.0)]), json!(events)));
+    let scenario = scenario(150, tunnels, json!([flow("a", "z", 1.0)]), json!(events));
+    let (report, moves) = (run(&scenario), times_of(&scenario, 1, ["flow 0", "moved"]));
+    assert!(
+        matches!(moves[..], [first @ 20.0..25.0, second] if (60.0..63.0).contains(&(second - first))),
+        "{moves:?}"
+    );
     assert!(report.last_minute.excess_ms.p50 < 1.0, "{report}");
 }

@@ -6,7 +6,7 @@ use crate::ingress::plan::Move;
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::crosses;
 use crate::ingress::view::View;
-use crate::link::{FAILED, Shift};
+use crate::link::FAILED;
 use crate::map::{Step, Tunnel};
 use crate::owner::CLEARLY_NEW;
 use crate::vector::{Freedom, Motive, bears};
@@ -49,12 +49,12 @@ impl Route {
         self.freedom(node).hold_left
     }
 
-    /// Takes a shift of the tunnel, if flows are on a detour through it.
-    pub fn hear_shift(&self, node: &mut View<'_>, tunnel: Tunnel, shift: Shift) {
+    /// Takes a new policer of the tunnel, if flows are on a detour through it.
+    pub fn hear_policer(&self, node: &mut View<'_>, tunnel: Tunnel, since: Time) {
         let flows = node.flows(self.dest);
         let mut used = self.detours().filter(|&(id, _)| carried(&flows, id) > 0.0);
-        if let Some((_, path)) = used.find(|(_, path)| crosses(&path.steps, tunnel)) {
-            node.vector.note_detour_shift(self.dest, path.steps[0].tunnel.link, shift);
+        if used.any(|(_, path)| crosses(&path.steps, tunnel)) {
+            node.vector.note_detour_policer(self.dest, since);
         }
     }
 
@@ -106,7 +106,7 @@ impl Route {
     }
 
     /// Whether the flow may be moved. One that has moved within the hold may not, so that it cannot go back,
-    /// unless a change of topology, a shift or a new policer excuses it.
+    /// unless a change of topology or a new policer excuses it.
     pub fn may_move(&self, node: &View<'_>, flow: FlowId) -> bool {
         self.moved.get(&flow).is_none_or(|(_, stays_until)| node.now >= *stays_until)
             || self.freedom(node).may_move_again()

@@ -186,7 +186,7 @@ impl Detector {
     }
 
     /// The most loss that needs no queue to explain it.
-    pub fn usual_loss(&self) -> f64 {
+    fn usual_loss(&self) -> f64 {
         2.0 * self.unqueued_loss.max(SLIGHT_LOSS)
     }
 

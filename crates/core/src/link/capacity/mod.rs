@@ -338,11 +338,6 @@ impl Capacity {
         self.heard < self.shared_until
     }
 
-    /// See [`Detector::usual_loss`].
-    pub fn usual_loss(&self) -> f64 {
-        self.detector.usual_loss()
-    }
-
     pub fn host_limit(&self, now: Time) -> Option<Rate> {
         self.far_host.capacity(now)
     }
