@@ -106,6 +106,7 @@ impl Prospect {
         let held_for = node.vector.held_for(now, dest);
         if held_for > Span::ZERO {
             self.held_until = now + held_for;
+            node.vector.forgo(dest, best.metric);
         }
         let mut ready = (self.since + dwell).max(now + held_for);
         if settling && !fleeing {

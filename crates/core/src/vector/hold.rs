@@ -9,9 +9,10 @@
 
 use super::Vector;
 use super::dest::{Dest, bit};
+use super::margins::{could_contend, margin};
 use super::slots::Slot;
 use crate::link::FAILED;
-use crate::{LinkId, NodeId, Span, Time};
+use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// The length of a settling window: how long after a change of topology routes may change in spite of their
 /// holds. Noticing the change may itself take two seconds, and the network must be steady after ten.
@@ -185,10 +186,17 @@ impl Vector {
     }
 
     fn is_settling(&self, now: Time, slot: Slot) -> bool {
-        let Dest { settle_until, invited_until, inviters, .. } = self.dests[slot];
+        let Dest { settle_until, invited_until, inviters, metric, .. } = self.dests[slot];
+        // A path that fails for a moment and comes back offers nothing new. A small gain that was waiting for the hold
+        // before that goes on waiting.
+        let is_news = |best: Metric| {
+            self.forgone.get(&slot).is_none_or(|&it| best + margin(best) < it) || !could_contend(metric, best)
+        };
         now < settle_until
             || now + STALE < invited_until
-                && self.better_at(slot).is_some_and(|(best, _)| inviters & bit(best.link) != 0)
+                && self
+                    .better_at(slot)
+                    .is_some_and(|(best, _)| inviters & bit(best.link) != 0 && is_news(best.metric))
     }
 
     fn is_dark(&self, slot: Slot) -> bool {
@@ -224,6 +232,13 @@ impl Vector {
         self.excuse(now, slot).map_or(self.dests[slot].hold_until - now, |_| Span::ZERO)
     }
 
+    /// Notes that the hold keeps the route from a path with this `metric`.
+    pub fn forgo(&mut self, dest: NodeId, metric: Metric) {
+        if let Some(slot) = self.way(dest) {
+            self.forgone.entry(slot).and_modify(|it| *it = metric.min(*it)).or_insert(metric);
+        }
+    }
+
     /// Starts a whole hold from now, even if one is running.
     pub fn restart_hold(&mut self, now: Time, dest: NodeId) {
         if let Some(slot) = self.slot(dest) {
@@ -245,6 +260,7 @@ impl Vector {
         let group = member.group.filter(|_| member.listings > 0).and_then(|it| self.group_slot(it));
         for slot in group.into_iter().chain([slot]) {
             self.dests[slot].hold_until = now + self.law.hold;
+            self.forgone.remove(&slot);
         }
     }
 

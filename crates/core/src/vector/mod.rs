@@ -135,6 +135,8 @@ pub(crate) struct Vector {
     /// The routes that have gone round a suspect or failing link without asking for room. Until the time given,
     /// their flows may leave a full tunnel in spite of their hold.
     evaded: BTreeMap<Slot, Time>,
+    /// The least metric that the hold has kept each route from since its last change.
+    forgone: BTreeMap<Slot, Metric>,
     /// The routes whose traffic has lately met a new policer.
     policed: BTreeMap<Slot, policers::News>,
     /// Destinations to which the map no longer shows a way.
@@ -193,6 +195,7 @@ impl Vector {
             starved: BTreeSet::new(),
             evading: BTreeMap::new(),
             evaded: BTreeMap::new(),
+            forgone: BTreeMap::new(),
             policed: BTreeMap::new(),
             doubts: BTreeMap::new(),
             too_far: BTreeSet::new(),
@@ -288,6 +291,7 @@ impl Vector {
         }
         self.doubts.remove(&slot);
         self.policed.remove(&slot);
+        self.forgone.remove(&slot);
         self.retracted_by.remove(&slot);
         self.dests[slot] = Dest { row, ..Dest::new(VACANT) };
         self.free_slots.push(slot);

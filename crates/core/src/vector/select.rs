@@ -112,6 +112,7 @@ impl Vector {
             self.last_switch = now;
         }
         (self.dests[slot].changed, self.dests[slot].left, self.dests[slot].next_hop) = (now, None, link);
+        self.forgone.remove(&slot);
         if self.dests[slot].is_group() {
             self.subscribe(now, dest, link);
             return self.lead_members(now, dest, cause);

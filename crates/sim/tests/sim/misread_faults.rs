@@ -56,6 +56,21 @@ fn so_do_the_flows_of_a_ring_with_several_holes() {
     }
 }
 
+/// The route moves to `s` at about 23 s, and `f` is a little shorter again from 30 s on.
+#[test]
+fn a_short_outage_of_a_path_that_was_waiting_for_the_hold_does_not_lift_it() {
+    let tunnels =
+        json!([tunnel("a", "f", 50), tunnel("f", "z", 50), tunnel("a", "s", 52), tunnel("s", "z", 52)]);
+    let delays = [new_delay(20.0, "a", "f", 70), new_delay(30.0, "a", "f", 50)];
+    let events = Value::from([delays, outage(50.0, 1.0, ("f", "z"))].concat());
+    let flows = json!([flow("z", "f", 1.0)]);
+    for seed in 0..8 {
+        let back = Run::new(seed, 100, Some(tunnels.clone()), flows.clone(), events.clone())
+            .times(20.0, &["route a to z", "via f"]);
+        assert!(matches!(back[..], [at] if at > 80.0), "seed {seed}: {back:?}");
+    }
+}
+
 /// Both ways from `a` end in the tunnel from `m`, and the news of its price comes first by the longer one.
 #[test]
 fn a_new_price_of_a_failed_tunnel_that_all_paths_cross_lifts_no_hold() {
