@@ -49,10 +49,10 @@ impl Hop {
         self.fullness() > OVERFLOWING
     }
 
-    /// Whether bulk flows take all that the firm load leaves. Three quarters full is enough, since a lone TCP
-    /// flow swings between that and the whole capacity.
+    /// Whether bulk flows take all that the firm load leaves. The mark is that of a full tunnel. Under any mark
+    /// lower than [`FILL`], flows that had been let in would have to leave again.
     pub(crate) fn is_crowded(&self) -> bool {
-        self.measured && self.bulk_flows > 0 && self.firm + self.bulk > 0.75 * self.capacity
+        self.measured && self.bulk_flows > 0 && self.firm + self.bulk > FULL * self.capacity
     }
 
     /// The share of the capacity up to which a claim may fill the tunnel. `gain` is a shortcut's bid, and

@@ -5,6 +5,7 @@
 
 mod answers;
 mod anycast;
+mod bulk;
 mod ciphers;
 mod classes;
 mod dark_paths;

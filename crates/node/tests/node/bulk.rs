@@ -1,0 +1,33 @@
+//! Flows that count as bulk, but keep their rate as live media and database replicas do.
+
+use neap_core::Span;
+
+use crate::network::{Network, StreamId};
+use crate::restarts::narrow;
+
+/// A line of 10 Mbit/s and 5 ms, beside a way round of 40 ms. It is offered so many streams of about 1 Mbit/s, which come
+/// from QUIC's port.
+fn beside_a_long_way(streams: usize, mbit: f64, way_round_mbit: f64) -> (Network, Vec<StreamId>) {
+    let mut network = Network::new(3, &[]);
+    network.plug_delayed(&[(1, 2, 5), (1, 3, 20), (3, 2, 20)]);
+    narrow(&mut network, 1, 2, 10.0, 100);
+    narrow(&mut network, 1, 3, way_round_mbit, 100);
+    network.start_all();
+    network.run_for(Span::secs(12));
+    let start = |_| {
+        let stream = network.load(1, 2, "10.9.0.2", 1, mbit)[0];
+        network[stream].first_source_port = 443;
+        network.run_for(Span::millis(70));
+        stream
+    };
+    let streams = (0..streams).map(start).collect();
+    (network, streams)
+}
+
+#[test]
+fn bulk_that_fills_four_fifths_of_a_short_line_stays_there() {
+    let (mut network, streams) = beside_a_long_way(7, 1.04, 100.0);
+    network.run_for(Span::secs(30));
+    let detoured = streams.iter().filter(|&&it| network[it].arrived_since(0).any(|it| it.relays > 0));
+    assert_eq!(detoured.count(), 0);
+}
