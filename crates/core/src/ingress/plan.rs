@@ -93,8 +93,8 @@ pub(super) struct Planner<'a> {
     flows: Vec<Flow>,
     /// What those that cannot slow down sent on each path when the plan began.
     steady: BTreeMap<PathId, Rate>,
-    /// The firm load and the number of bulk flows that the moves so far add to each tunnel.
-    added: BTreeMap<Tunnel, (Rate, u16)>,
+    /// The firm load, the bulk load and the number of bulk flows that the moves so far add to each tunnel.
+    added: BTreeMap<Tunnel, (Rate, Rate, u16)>,
     pub moves: Vec<Move>,
     /// What the moves of earlier plans, which have been granted room, will take off each tunnel.
     pub relieved: BTreeMap<Tunnel, Rate>,
@@ -161,10 +161,10 @@ impl<'a> Planner<'a> {
 
     /// The tunnel's report as it would be after the moves so far. `None` if its capacity has not been measured.
     fn hop(&self, tunnel: Tunnel) -> Option<Hop> {
-        let (hop, (firm, flows)) =
-            (*self.reports.get(tunnel)?, *self.added.get(&tunnel).unwrap_or(&(0.0, 0)));
+        let (hop, (firm, bulk, flows)) =
+            (*self.reports.get(tunnel)?, *self.added.get(&tunnel).unwrap_or(&(0.0, 0.0, 0)));
         let bulk_flows = hop.bulk_flows.saturating_add(flows);
-        hop.measured.then_some(Hop { firm: hop.firm + firm, bulk_flows, ..hop })
+        hop.measured.then_some(Hop { firm: hop.firm + firm, bulk: hop.bulk + bulk, bulk_flows, ..hop })
     }
 
     /// Finds the shortest path that the flow's rule allows, that is shorter than `under` by that rule, and that crosses only tunnels that `admits` accepts.
@@ -264,8 +264,10 @@ impl<'a> Planner<'a> {
 
     fn add(&mut self, it: Move) {
         for step in it.to.iter().filter(|step| it.loads(&self.paths[&it.flow.path], step.tunnel)) {
-            let (firm, flows) = self.added.entry(step.tunnel).or_default();
-            if it.elasticity == Elasticity::Bulk { *flows += 1 } else { *firm += it.flow.rate }
+            let (firm, bulk, flows) = self.added.entry(step.tunnel).or_default();
+            let is_bulk = it.elasticity == Elasticity::Bulk;
+            *if is_bulk { bulk } else { firm } += it.flow.rate;
+            *flows += u16::from(is_bulk);
         }
         self.moves.push(it);
     }
@@ -407,18 +409,20 @@ impl<'a> Planner<'a> {
     }
 
     /// Plans moves that take up to the `wanted` rate of bulk flows off each tunnel, to paths that are worth
-    /// clearly more to them. The lowest priority goes first.
+    /// clearly more to them. The lowest priority goes first. The excess of a tunnel that is [overrun](Hop::overrun)
+    /// takes the shortest path that has room for it, as firm load would.
     pub fn spread(&mut self, mut wanted: BTreeMap<Tunnel, Rate>) {
-        let mut left: BTreeMap<Tunnel, u16> = BTreeMap::new();
+        let mut left: BTreeMap<Tunnel, (u16, Rate)> = BTreeMap::new();
         let mut tries = 0;
         self.flows.sort_by_key(|flow| flow.priority);
         self.place_each(|this, flow| {
             let from = &this.paths[&flow.path];
             let worth_now = |tunnel| {
                 let hop = this.hop(tunnel).filter(|hop| hop.is_crowded() && is_bulk(&flow, hop))?;
-                let worth = hop.worth(hop.bulk_flows.saturating_sub(*left.get(&tunnel).unwrap_or(&0)));
-                // In an overflow a flow may get more than is left, since senders take equal turns.
-                Some(if hop.is_overflowing() { worth.max(flow.rate) } else { worth })
+                let worth = hop.worth(hop.bulk_flows.saturating_sub(left.get(&tunnel).map_or(0, |it| it.0)));
+                // In an overflow a flow may get more than is left, since senders take equal turns. A flow that
+                // does not slow down needs its whole rate wherever it goes.
+                Some(if hop.is_overflowing() || hop.overrun() > 0.0 { worth.max(flow.rate) } else { worth })
             };
             let worths = from.iter().filter_map(|step| Some((step.tunnel, worth_now(step.tunnel)?)));
             let (bottleneck, present) = worths.min_by(|(_, a), (_, b)| a.total_cmp(b))?;
@@ -430,25 +434,33 @@ impl<'a> Planner<'a> {
                 false => this.hop(tunnel).map(|hop| hop.worth(hop.bulk_flows.saturating_add(1))),
             };
             let near = this.rule(&flow).length(from) + length(from).plain().max(BULK_DETOUR);
-            let (to, least) = [(FAR_BETTER, near), (BULK_GAIN, near), (FAR_GAIN, Metric::INFINITE)]
-                .into_iter()
-                .find_map(|(gain, under)| {
-                    let least = (gain * present).max(1.0);
-                    let admits = |tunnel| {
-                        tunnel != bottleneck
-                            && !this.refusals.bars(tunnel, Asked::new(Elasticity::Bulk, false), least)
-                            && this.passes(&flow, tunnel)
-                            && worth(tunnel).is_none_or(|it| it >= least)
-                    };
-                    Some((this.search(&flow, under, false, admits)?, least))
-                })?;
+            let with_room = || {
+                let gone = left.get(&bottleneck).map_or(0.0, |it| it.1)
+                    + this.relieved.get(&bottleneck).unwrap_or(&0.0);
+                this.hop(bottleneck).filter(|hop| hop.overrun() > gone)?;
+                let admits = |tunnel| tunnel != bottleneck && this.has_room(&flow, (false, 0.0), tunnel);
+                Some((this.search(&flow, Metric::INFINITE, false, admits)?, Elasticity::Elastic, flow.rate))
+            };
+            let worth_more = |(gain, under): (f64, Metric)| {
+                let least = (gain * present).max(1.0);
+                let admits = |tunnel| {
+                    tunnel != bottleneck
+                        && !this.refusals.bars(tunnel, Asked::new(Elasticity::Bulk, false), least)
+                        && this.passes(&flow, tunnel)
+                        && worth(tunnel).is_none_or(|it| it >= least)
+                };
+                Some((this.search(&flow, under, false, admits)?, Elasticity::Bulk, least))
+            };
+            let gains = [(FAR_BETTER, near), (BULK_GAIN, near), (FAR_GAIN, Metric::INFINITE)];
+            let (to, elasticity, least) = with_room().or_else(|| gains.into_iter().find_map(worth_more))?;
             let value = to.iter().filter_map(|step| worth(step.tunnel)).fold(1e15, f64::min);
             *wanted -= flow.rate;
-            *left.entry(bottleneck).or_default() += 1;
+            let (flows, rate) = left.entry(bottleneck).or_default();
+            (*flows, *rate) = (*flows + 1, *rate + flow.rate);
             Some(Move {
                 flow,
                 to,
-                elasticity: Elasticity::Bulk,
+                elasticity,
                 pressing: false,
                 relieves: vec![bottleneck],
                 swells: Vec::new(),

@@ -84,18 +84,18 @@ pub(super) fn shed(
 /// and then the best detours.
 ///
 /// The last half of the flows leave only for a far greater gain, since they may be limited by something else
-/// and then already have all that they want.
+/// and then already have all that they want. From a tunnel that is [overrun](Hop::overrun), enough leave for any gain.
 pub(super) fn spread(hop: &Hop, offers: &[Offer], outcome: &mut Outcome) {
     let hop = Hop { firm: hop.firm - outcome.released.iter().map(|it| it.0).sum::<Rate>(), ..*hop };
     let mut lots = lots(offers, |offer, _| offer.bulk && offer.growth.is_none());
     lots.sort_by(|(_, a), (_, b)| a.priority.cmp(&b.priority).then(b.value.total_cmp(&a.value)));
-    let mut flows = hop.bulk_flows;
+    let (mut flows, mut overrun) = (hop.bulk_flows, hop.overrun());
     for (at, lot) in lots {
         let gain = if flows > hop.bulk_flows / 2 { BULK_GAIN } else { FAR_GAIN };
-        if flows > 0 && lot.value >= gain * hop.worth(flows) {
+        if flows > 0 && (lot.value >= gain * hop.worth(flows) || overrun > 0.0) {
             let (rate, count) = &mut outcome.released[at];
             (*rate, *count) = (*rate + lot.rate, *count + 1);
-            flows -= 1;
+            (flows, overrun) = (flows - 1, overrun - lot.rate);
         }
     }
 }

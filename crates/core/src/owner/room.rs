@@ -55,6 +55,13 @@ impl Hop {
         self.measured && self.bulk_flows > 0 && self.firm + self.bulk > FULL * self.capacity
     }
 
+    /// How much bulk must leave a tunnel that is *overrun*: one that is offered more than its capacity, although bulk should
+    /// slow down to the pace. Such bulk may be live media, or TCP at its least window. It is zero on any other tunnel.
+    pub(crate) fn overrun(&self) -> Rate {
+        let offered = self.firm + self.bulk;
+        if self.is_crowded() && offered > self.capacity { offered - FULL * self.capacity } else { 0.0 }
+    }
+
     /// The share of the capacity up to which a claim may fill the tunnel. `gain` is a shortcut's bid, and
     /// `rate` is the flow's.
     ///

@@ -10,6 +10,7 @@ use super::account::Account;
 use super::auction::{self, Precedence};
 use super::priorities;
 use super::queues::Queue;
+use super::room::FILL;
 use super::view::View;
 use crate::link::BULK_SHARE;
 use crate::wire::{Body, Hop, Notice, Offer, Release};
@@ -47,6 +48,10 @@ const LONGEST_BULK_BACKOFF: Span = Span::secs(12);
 /// For this long after a queue has become full, a priority is not shed in place of a lower one that is far away or
 /// cannot move yet. Any loss meanwhile falls on the lower one. Half of a settling window is then left for the move.
 const PATIENCE: Span = Span::secs(5);
+
+/// Bulk is spread only once it has crowded a queue for this long. New flows take that long to be counted as bulk in full,
+/// and a route that moved for a part of them would be on hold when the rest showed.
+const COUNTED_WITHIN: Span = Span::secs(1);
 
 /// An ingress and a destination, or the ingress twice for its crowd.
 type Route = (NodeId, NodeId);
@@ -104,6 +109,8 @@ pub(super) struct Shedding {
     /// The number of senders that the last round asked.
     asked: u64,
     full_since: Option<Time>,
+    /// When the queue became crowded, if it has had no room since.
+    crowded_since: Option<Time>,
 }
 
 impl Shedding {
@@ -115,6 +122,12 @@ impl Shedding {
 
     pub fn observe(&mut self, now: Time, hop: &Hop) {
         self.full_since = hop.full.then(|| self.full_since.unwrap_or(now));
+        let has_no_room = hop.firm + hop.bulk > FILL * hop.capacity;
+        self.crowded_since = self.crowded_since.filter(|_| has_no_room).or(hop.is_crowded().then_some(now));
+    }
+
+    fn may_spread(&self, now: Time) -> bool {
+        self.crowded_since.is_some_and(|since| now - since >= COUNTED_WITHIN)
     }
 
     /// Whether a round should begin on the queue that `hop` describes. `prompted` says that an offer has come unasked.
@@ -127,7 +140,7 @@ impl Shedding {
         // A far sender answers each round just as late, so its offer must not be refused for being too soon after it.
         let takes_offer = prompted && (self.left_out_some || now - self.closed >= FIRST_BACKOFF);
         self.round.is_none()
-            && (hop.full || hop.is_crowded())
+            && (hop.full || hop.is_crowded() && self.may_spread(now))
             && (now - self.closed >= backoff || takes_offer)
     }
 
@@ -207,6 +220,7 @@ impl Shedding {
     /// Releases load from the offers so far, if the round is over or the queue overflows. `hop` describes the
     /// queue as it will be once the flows already released have left.
     pub fn hold_auction(&mut self, node: &mut View<'_>, (queue, account): (Queue, &mut Account), hop: &Hop) {
+        let may_spread = self.may_spread(node.now);
         let (now, Some(round)) = (node.now, &mut self.round) else { return };
         // Traffic is lost until the released flows have really left.
         let losing = hop.is_overflowing() || account.describe(*hop).is_overflowing();
@@ -229,7 +243,7 @@ impl Shedding {
         let (vector, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut round.offers).into_iter().unzip();
         let has_grown = |offer: &Offer, priority| account.excuses(now, offer, priority);
         let mut outcome = auction::shed(hop, (account.excess(), share), has_grown, &offers, precedence);
-        if last {
+        if last && may_spread {
             // What a tunnel is worth to bulk includes the part that its unyielding bulk has.
             auction::spread(
                 &Hop { firm: hop.firm - account.unyielding.total(), ..*hop },

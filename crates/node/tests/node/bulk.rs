@@ -31,3 +31,13 @@ fn bulk_that_fills_four_fifths_of_a_short_line_stays_there() {
     let detoured = streams.iter().filter(|&&it| network[it].arrived_since(0).any(|it| it.relays > 0));
     assert_eq!(detoured.count(), 0);
 }
+
+/// By what each path is worth to bulk, only three of the streams would leave.
+#[test]
+fn bulk_that_keeps_losing_takes_any_way_with_room() {
+    let (mut network, streams) = beside_a_long_way(13, 0.99, 6.0);
+    network.run_for(Span::secs(8));
+    let before = network.lost(&streams);
+    network.run_for(Span::secs(20));
+    assert_eq!(network.lost(&streams), before);
+}

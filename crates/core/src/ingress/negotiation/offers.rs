@@ -10,7 +10,7 @@ use crate::ingress::route::Route;
 use crate::ingress::view::View;
 use crate::map::Tunnel;
 use crate::owner::room::FILL;
-use crate::wire::{Body, Elasticity, Growth, Hop, Lot, Offer, ROUNDING, Release};
+use crate::wire::{Body, Growth, Hop, Lot, Offer, ROUNDING, Release};
 use crate::{Flow, FlowId, HIGH_SHARE, NodeId, Priority, Rate};
 
 /// Flows share a lot, which is one entry of an offer, while their rates and harms are within this factor of
@@ -121,8 +121,8 @@ impl Offers {
         // An offer is of one kind, and firm load goes first. Bulk is offered wherever none of ours can leave.
         let is_shed = |tunnel| planner.moves.iter().any(|it| it.relieves.contains(tunnel));
         let crowded = busy.iter().filter(|(tunnel, _)| !is_shed(*tunnel) && !self.held);
-        let crowded = crowded.map(|(&tunnel, hop)| (tunnel, hop.bulk)).collect();
-        planner.spread(crowded);
+        let crowded: BTreeMap<_, _> = crowded.map(|(&tunnel, hop)| (tunnel, hop.bulk)).collect();
+        planner.spread(crowded.clone());
         self.held &= !is_excuse || self.asked_by.is_empty();
 
         for tunnel in BTreeSet::from_iter(busy.keys().chain(&self.asked_by).copied()) {
@@ -130,6 +130,7 @@ impl Offers {
             let growth = self.held.then(|| route.growth(node, flows, tunnel));
             let mut offer =
                 Offer { sending: sending(known, tunnel), growth, ..Offer::none(tunnel.link, route.dest) };
+            offer.bulk = crowded.contains_key(&tunnel) && moves.clone().next().is_some();
             offer.add_lots(moves.clone());
             if !offer.lots.is_empty() {
                 let harms = moves.map(|it| (it.flow.id, it.value)).collect();
@@ -228,7 +229,7 @@ impl Offers {
                 firm.insert(tunnel, Relief { rate: excess, most_harm: f64::INFINITY, highest });
             }
         }
-        planner.relieved = firm.keys().map(|&tunnel| (tunnel, relief(tunnel))).collect();
+        planner.relieved = firm.keys().chain(bulk.keys()).map(|&tunnel| (tunnel, relief(tunnel))).collect();
         planner.shed(firm, &harms);
         planner.spread(bulk);
     }
@@ -251,7 +252,6 @@ impl Offer {
     fn add_lots<'a>(&mut self, moves: impl Iterator<Item = &'a Move>) {
         let mut first = None::<&Move>;
         for it in moves {
-            self.bulk = it.elasticity == Elasticity::Bulk;
             let near = |a: f64, b: f64| a.max(b) <= SAME_LOT * a.min(b);
             let alike = first.is_some_and(|first| {
                 first.flow.priority == it.flow.priority
