@@ -3,7 +3,7 @@
 use neap_core::{Condition, LinkId, REHEARSED_FOR, Rehearsed};
 use neap_scenario::{MILLISECOND, Params, SECOND};
 
-use crate::rig::{MBIT, Pair, Shaper, steady, tunnel};
+use crate::rig::{Load, MBIT, Pair, Shaper, steady, tunnel};
 
 fn meets_policer_within(pair: &mut Pair, seconds: u64) -> bool {
     pair.seconds_until(seconds, |pair| pair.usage(0).policed) < seconds as f64
@@ -268,5 +268,24 @@ fn a_ramp_with_filler_hides_no_failure() {
             pair.routers[0].link_view(pair.time(), LinkId(0)).condition == Condition::Lossy
         });
         assert!(fills && took < 3.5, "{took} s with seed {seed}");
+    }
+}
+
+/// A provider allows 40 Mbit/s while a bucket of 12 MB lasts, and then the 4 Mbit/s that refill it.
+#[test]
+fn a_limit_sets_no_pace_once_a_deep_bucket_has_filled_again() {
+    for seed in 0..4 {
+        let mut pair = Pair::with_tunnels(seed, &[tunnel(40.0)]);
+        pair.tunnels[0].shaper = Some(Shaper { mbit: 4.0, bucket_bytes: 12_000_000, ..Shaper::default() });
+        let transfer = Load { mbit: 100.0, window: Some(120) };
+        pair.tunnels[0].load = transfer;
+        pair.run(20 * SECOND);
+        pair.tunnels[0].load = Load::default();
+        pair.run(27 * SECOND);
+        assert!(pair.mbit(0) < 5.0, "grants stay wary: {:?}", pair.usage(0));
+        let before = pair.received(0).bytes;
+        pair.tunnels[0].load = transfer;
+        let took = pair.seconds_until(30, |pair| pair.received(0).bytes - before > 10_000_000);
+        assert!(took < 3.0, "{took} s, seed {seed}");
     }
 }

@@ -69,6 +69,17 @@ pub(super) enum Source {
     Traffic { at: Time, size: f64 },
 }
 
+/// Whether the line may pass far more than its limit once it has rested, as under a provider's burst credits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Credit {
+    #[default]
+    None,
+    /// It had been carrying far more for a while when it met the limit.
+    Spent,
+    /// It has since rested, and the bucket has had time to fill. The limit still bounds grants, but sets no pace until it is met again.
+    Saved,
+}
+
 /// A limit, with what is known of it.
 #[derive(Clone, Copy, Debug)]
 struct Known {
@@ -106,6 +117,7 @@ pub(super) struct Bottleneck {
     is_pressed: bool,
     pub sizes: Sizes,
     bucket: Bucket,
+    credit: Credit,
     /// The rate that got through at the last sign of congestion, or the highest that has got through since.
     passed: Rate,
     phase: Phase,
@@ -304,7 +316,9 @@ impl Bottleneck {
     /// not in bytes, so far larger packets must meet the limit for themselves.
     pub fn paces(&self, now: Time) -> bool {
         let Some(Known { source: Source::Traffic { at, size }, .. }) = self.known else { return false };
-        now - at < PACES_FOR && (self.sizes.of_traffic() < ROUGHLY * size || self.is_adjusting())
+        self.credit != Credit::Saved
+            && now - at < PACES_FOR
+            && (self.sizes.of_traffic() < ROUGHLY * size || self.is_adjusting())
     }
 
     pub fn pace(&self, now: Time, load: Load) -> Option<Rate> {
@@ -502,6 +516,7 @@ impl Bottleneck {
             (Phase::Steady, Some(sign)) => self.believe(now, sign, detector, load),
             _ => self.pass(now, &sample, detector, load),
         }
+        self.review_credit(now, load, detector.carried);
         // A queue that shrinks while we back off is ours, so the link stays congested until the queue has
         // gone.
         let queues = self.is_congested(now) && sample.queue > detector.noise();
@@ -514,6 +529,17 @@ impl Bottleneck {
         }
         let paced = self.pace(now, load).is_some() && !self.is_ramping();
         self.backoff = if queues && paced { pace::backoff(sample.queue, rtt) } else { 0.0 };
+    }
+
+    /// Call it after each sample, with the rate that has lately been `carried` without trouble.
+    fn review_credit(&mut self, now: Time, load: Load, carried: Rate) {
+        let is_met = self.met_at() == Some(now);
+        self.credit = match self.credit {
+            _ if is_met && carried > ROUGHLY * self.rate() => Credit::Spent,
+            Credit::Saved if is_met => Credit::None,
+            Credit::Spent if self.bucket.is_full() && 2.0 * load.offered() < self.rate() => Credit::Saved,
+            credit => credit,
+        };
     }
 
     /// Takes a sample that brought no sign of congestion. Traffic that passes faster than the limit, for
@@ -571,6 +597,9 @@ impl Bottleneck {
         let passed = detector.passed(&run);
         let near = self.is_filled_by(passed);
         let shared = self.limit().filter(|limit| limit.is_shared() && ALIKE * passed < limit.rate);
+        // A queue that forms while saved credit lets far more than the limit pass is not that limit's.
+        let known =
+            self.limit().filter(|limit| self.credit != Credit::Saved || passed < ROUGHLY * limit.rate);
         if sign <= Sign::Growing
             && load.bulk == 0.0
             && (!near || sign == Sign::Standing && load.firm < self.rate())
@@ -584,14 +613,12 @@ impl Bottleneck {
             // passed is only the rate that was offered.
             self.meet(
                 now,
-                self.limit()
-                    .filter(|it| !it.is_shared())
-                    .unwrap_or(Limit::exclusive(self.line.rate.max(passed))),
+                known.filter(|it| !it.is_shared()).unwrap_or(Limit::exclusive(self.line.rate.max(passed))),
             );
         } else if now >= self.next_trial
             || shared.is_none() && (sign > Sign::Growing || self.limit().is_some_and(Limit::is_shared))
         {
-            let mut trial = Trial::new(now, (sign, run), detector, self.limit());
+            let mut trial = Trial::new(now, (sign, run), detector, known);
             let fits = load.bulk == 0.0 && self.limit().is_none_or(|limit| load.firm < limit.available);
             let load = run.offered();
             let raised = (ALIKE * ALIKE * load).min(self.line.rate / GAIN).min(load + MOST_FILLER);

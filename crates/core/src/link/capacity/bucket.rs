@@ -105,6 +105,11 @@ impl Bucket {
         self.drawn = fills.then_some(0.0);
     }
 
+    /// Whether a bucket that may be deep has had time to fill.
+    pub fn is_full(&self) -> bool {
+        self.tokens >= DEEP
+    }
+
     pub fn fill(&mut self) {
         self.tokens = self.depth;
     }
