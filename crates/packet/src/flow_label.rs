@@ -52,10 +52,14 @@ impl FlowLabeller {
     /// A later fragment has no ports, so it gets the label that its datagram's first one has left in `fragments`.
     #[inline(always)]
     pub fn label(&mut self, fragments: &Fragments, packet: &Dissection<'_>) -> FlowLabel {
-        let (hash, more) = (packet.label_hash(), (packet.hash() >> 48) as u16);
+        let (hash, more) = place_of(packet);
+        if let Some(first) = packet.first_byte_if_full() {
+            self.first_bytes.resize(FlowLabel::HASHES.into(), FirstBytes::default());
+            self.first_bytes[usize::from(hash)].note(more, first);
+        }
         let protocol = match () {
             () if packet.is_tcp() => FlowProtocol::Tcp,
-            () if self.is_scrambled((hash, more), packet) || packet.is_elastic() => FlowProtocol::Quic,
+            () if self.is_elastic(packet) => FlowProtocol::Quic,
             () => FlowProtocol::Other,
         };
         let [shared, _, high, low] =
@@ -63,12 +67,18 @@ impl FlowLabeller {
         FlowLabel { protocol: FlowProtocol::from_bits(shared), hash: u16::from_be_bytes([high, low]) }
     }
 
+    /// Whether the packet's flow is expected to slow down when it is held back, by this packet or by those that have been
+    /// labelled. The queues and the choice of paths both go by this, so that they take the same flows for bulk.
     #[inline]
-    fn is_scrambled(&mut self, (hash, more): (u16, u16), packet: &Dissection<'_>) -> bool {
-        if let Some(first) = packet.first_byte_if_full() {
-            self.first_bytes.resize(FlowLabel::HASHES.into(), FirstBytes::default());
-            self.first_bytes[usize::from(hash)].note(more, first);
-        }
-        self.first_bytes.get(usize::from(hash)).is_some_and(|seen| seen.flow == more && seen.are_scrambled)
+    pub fn is_elastic(&self, packet: &Dissection<'_>) -> bool {
+        let (hash, more) = place_of(packet);
+        let seen = self.first_bytes.get(usize::from(hash));
+        packet.is_elastic() || seen.is_some_and(|seen| seen.flow == more && seen.are_scrambled)
     }
+}
+
+/// The label's hash of the packet's flow, and the further bits of [`FirstBytes::flow`].
+#[inline]
+fn place_of(packet: &Dissection<'_>) -> (u16, u16) {
+    (packet.label_hash(), (packet.hash() >> 48) as u16)
 }

@@ -698,7 +698,7 @@ impl Recorder {
             self.traffic.quotas.count(now, (placed.dest, placed.path), bytes, placed.expected);
         }
         self.flows.count(now, (placed.dest, placed.flow), (placed.path, placed.is_apart), bytes, || {
-            (packet.headers(), packet.is_elastic(), placed.class, placed.rule)
+            (packet.headers(), self.labeller.is_elastic(packet), placed.class, placed.rule)
         });
     }
 

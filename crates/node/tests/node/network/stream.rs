@@ -40,6 +40,8 @@ pub struct Stream {
     pub tos: u8,
     pub ttl: u8,
     pub first_source_port: u16,
+    /// The first byte of each payload is scrambled, as after the handshake of QUIC.
+    pub looks_like_quic: bool,
     /// After so many datagrams it takes a new source port.
     pub call_length: usize,
     /// Each of its IPv4 datagrams that arrives is sent back. Nothing counts those answers.
@@ -80,6 +82,7 @@ impl Stream {
             tos: 0,
             ttl: FIRST_TTL,
             first_source_port: FIRST_SOURCE_PORT,
+            looks_like_quic: false,
             call_length: usize::MAX,
             is_answered: false,
             next: first,
@@ -114,6 +117,10 @@ impl Stream {
         let source_port = self.first_source_port + (number / self.call_length % 30_000) as u16;
         packet.extend([source_port, FIRST_PORT + self.id.0 as u16, length, 0].map(u16::to_be_bytes).concat());
         packet.extend((number as u32).to_be_bytes());
+        if self.looks_like_quic {
+            packet[end - self.size] =
+                0x40 | ((number * number).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 59) as u8;
+        }
         packet.resize(end, 0);
         let sum = udp_checksum(&packet);
         packet[end - self.size - 2..][..2].copy_from_slice(&if sum == [0; 2] { [0xff; 2] } else { sum });
@@ -159,7 +166,7 @@ impl Stream {
         if udp_checksum(packet) != [0; 2] {
             return;
         }
-        let number = u32::from_be_bytes(udp[8..12].try_into().unwrap()) as usize;
+        let number = u32::from_be_bytes([0, udp[9], udp[10], udp[11]]) as usize;
         stream.overtaken += usize::from(stream.arrived.range(number..).next().is_some());
         let arrival = Arrival { node, delay: now - stream.sent[number], relays: stream.ttl - ttl };
         assert!(
