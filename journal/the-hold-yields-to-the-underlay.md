@@ -1,5 +1,7 @@
 # The hold yields to the underlay (bug 1159)
 
+This design was withdrawn by [bug 1791](bugs/bug-1791-a-swinging-delay-moves-twice.md).
+
 A flow moved to a path of 10 ms, the underlay made that 150 ms, and the flow stayed for 42 s beside a path of 30. The hold yielded to no rise of delay, as a queue looks the same.
 
 **Telling a path from a queue.** A path changes in one step, keeps its delay, loses no more than before, and does so in our direction. That takes 3 s to see. A fall counts only under the last delay that was known to be a path's, so the end of a queue is none. What can still pass is another sender's queue that forms within two hellos, stands still and loses nothing.
