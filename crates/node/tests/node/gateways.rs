@@ -133,3 +133,24 @@ fn an_undone_drain_restores_the_choice_between_gateways_that_are_about_equally_n
         assert_eq!(servers(&network), [3; 2], "{node} {peer:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: traffic for the host's own address raises the alert")]
+fn a_host_that_does_not_forward_delivers_what_is_sent_to_its_own_address_in_its_network() {
+    let mut network = Network::new(2, &[(1, 2)]);
+    network.configure(2, "announce = ['10.7.0.0/24']");
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let faults = neap_host::Faults {
+        wayless: ["10.7.0.0/24".parse().unwrap()].into(),
+        own_in_wayless: [[10, 7, 0, 1].into()].into(),
+        ..Default::default()
+    };
+    network.give(2, neap_node::Input::Facts(neap_host::Facts { faults, ..Default::default() }.into()));
+    let stream = network.stream_to(1, 2, "10.7.0.1");
+    network[stream].is_answered = true;
+    network.run_for(Span::secs(20));
+    assert_eq!(network.lost(&[stream]), 0);
+    let undelivered = network.status(1).undelivered;
+    assert!(undelivered.is_empty(), "known issue: traffic for the host's own address raises the alert");
+}
