@@ -304,21 +304,6 @@ impl Traffic {
         flows
     }
 
-    /// The flows that have sent within that time: each one's far node, and its outer source and destination.
-    pub fn flows_within(&self, now: Time, within: Span) -> Vec<(NodeId, [IpAddr; 2])> {
-        let mut flows = Vec::new();
-        self.flows.remembered(
-            now,
-            |key, _| !key.is_bucket(),
-            |key, entry, _| {
-                flows.extend(
-                    (now - entry.last_packet() <= within).then(|| (key.0, entry.label.outer_addresses())),
-                )
-            },
-        );
-        flows
-    }
-
     pub fn all_senders(&self, now: Time) -> Vec<(LinkId, Sender)> {
         let mut senders = Vec::new();
         self.senders.running(
