@@ -24,3 +24,5 @@ Its model was wrong at first: with a table of the operator's, the seal lets a wi
 
 ## What is left
 At its very first boot, a host with a table of its own has seen neither its LANs nor its routes. A range around them hides them from when the operator's rule is added until the daemon starts.
+
+The seal still covers such a table only once the daemon has read the operator's rule. Sealing it earlier would cut off a host that uses another daemon's routes until it adds that rule. The seal could follow the rule at once if it asked the kernel where a packet would go by its destination alone. That was tried with `fib daddr oifname`, which nftables refuses at both hooks that the host's own packets pass. `a_rule_for_the_table_seals_its_prefixes_at_once` is expected to fail.

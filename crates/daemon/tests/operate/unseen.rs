@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 
 use crate::exit_seal::client;
 use crate::leaks::gateways;
-use crate::seal::{Wire, guest, send_from, sh};
+use crate::seal::{PAST_THE_GUARDS, Wire, guest, send_from, sh};
 use crate::{World, together};
 
 const NETWORKS: &str = "announce_via_default = ['10.70.0.0/16', 'fd70::/16']";
@@ -199,4 +199,23 @@ fn a_former_lan_that_a_boot_finds_behind_the_gateway_is_no_way_to_a_prefix_in_it
     world.run(1, "ip link delete old; ip route add 10.8.0.0/24 via 192.0.2.2");
     world.guard(1);
     assert_eq!(wire.carries(&world, 1, &["10.8.0.200", "10.8.0.7"]), [false, true]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: only the daemon can seal a table that a new rule selects")]
+fn a_rule_for_the_table_seals_its_prefixes_at_once() {
+    let _together = together();
+    let mut world = gateways(2, NETWORKS);
+    let wire = Wire::tap(&world, 1);
+    world.stop(1);
+    world.forget_as_at_a_boot(1);
+    world.configure(1, "table = 78");
+    world.start(1);
+    world.converge();
+    world.pause(1);
+    world.run(1, &format!("ip rule add priority 200 lookup 78; {PAST_THE_GUARDS}"));
+    assert!(
+        wire.carries(&world, 1, &ROUTED[..1]) == [false],
+        "known issue: only the daemon can seal a table that a new rule selects"
+    );
 }
