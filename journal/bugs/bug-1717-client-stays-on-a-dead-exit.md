@@ -6,7 +6,7 @@
 
 **Cause.** A silence counted only while its target answered through another exit.
 
-**Fix.** Once an exit has failed one target, all that are silent through it count. [The design](../exits-are-held.md) has more.
+**Fix.** Once an exit has failed one target, and none answers through it, all count. [The design](../exits-are-held.md) has more.
 
 **Test.** `a_dead_exit_is_left_for_a_standby_that_misses_a_target_or_loses_some_answers`.
 

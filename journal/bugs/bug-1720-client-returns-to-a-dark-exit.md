@@ -6,7 +6,7 @@
 
 **Cause.** The verdicts were dropped with the announcement.
 
-**Fix.** A failure is kept for as long as the exit's node is known.
+**Fix.** A failure is kept for as long as the exit's node is known. The first fix failed one run of three: a round of checks could fall between the announcement and the directory's refresh, find the dark exit alone, and so take it for the best.
 
 **Test.** `a_failure_is_remembered_while_its_exit_withdraws`.
 

@@ -110,8 +110,9 @@ pub struct Faults {
     pub wayless: BTreeSet<IpNet>,
     /// The host's own addresses in those. They answer even if it forwards nothing.
     pub own_in_wayless: BTreeSet<IpAddr>,
-    /// The single addresses that it announces, and reaches only by a route to a wider network.
-    pub indirect: BTreeSet<IpNet>,
+    /// The single addresses that it announces in a network that the host has a route to, each with whether the host has the
+    /// address itself. One that it forwards by a route of its own is not among them.
+    pub floating: BTreeMap<IpNet, bool>,
     /// The configured table, if a rule for it is missing.
     pub unused_table: Option<u32>,
     /// Why nftables does not have the seal.

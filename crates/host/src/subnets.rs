@@ -380,8 +380,8 @@ impl Subnets {
         &self.scope.announce - &self.ways.routed_whole
     }
 
-    pub fn indirect(&self) -> &BTreeSet<IpNet> {
-        &self.ways.indirect
+    pub fn floating(&self) -> &BTreeMap<IpNet, bool> {
+        &self.ways.floating
     }
 
     pub fn suspended(&self) -> Vec<IpNet> {

@@ -33,8 +33,8 @@ pub struct Ways {
     pub routed_whole: BTreeSet<IpNet>,
     /// The networks whose addresses are all the host's own now.
     local: BTreeSet<IpNet>,
-    /// The single addresses that the host reaches only by a route to a wider network.
-    pub indirect: BTreeSet<IpNet>,
+    /// See [`crate::Faults::floating`].
+    pub floating: BTreeMap<IpNet, bool>,
     pub suspended: BTreeSet<IpNet>,
     pub wayless: BTreeSet<IpNet>,
 }
@@ -59,7 +59,7 @@ impl Ways {
         self.held.retain(|network| networks.contains_key(network));
         self.routed_whole.retain(|network| networks.contains_key(network));
         self.local.clear();
-        self.indirect.clear();
+        self.floating.clear();
         let (mut served, mut suspended, mut wayless) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for (&network, found) in networks {
             self.learn(network, found);
@@ -81,8 +81,10 @@ impl Ways {
                 suspended.insert(network);
             } else if !is_default(network) {
                 let is_single = network.prefix_len() == network.max_prefix_len();
-                self.indirect
-                    .extend((is_single && live.clone().all(|it| is_wider(it, network))).then_some(network));
+                let is_local = self.local.contains(&network);
+                let is_in_network = live.clone().any(|it| is_wider(it, network))
+                    && (is_local || live.clone().all(|it| is_wider(it, network)));
+                self.floating.extend((is_single && is_in_network).then_some((network, is_local)));
                 served.extend(live.map(|it| if network.contains(&it.prefix) { it.prefix } else { network }));
             }
         }

@@ -32,13 +32,22 @@ pub struct Declared {
 impl Declared {
     /// The host's own route around the prefix, if that is at least as long as the closest range.
     pub fn route_around(&self, prefix: IpNet) -> Option<IpNet> {
-        let route = closest_around(&self.routes, prefix)?;
-        closest_around(&self.ranges, prefix)?.contains(&route).then_some(route)
+        self.way_around(&self.routes, prefix)
+    }
+
+    /// This node's network around the prefix, on the same condition.
+    pub fn network_around(&self, prefix: IpNet) -> Option<IpNet> {
+        self.way_around(&self.own, prefix)
+    }
+
+    fn way_around(&self, ways: &BTreeSet<IpNet>, prefix: IpNet) -> Option<IpNet> {
+        let way = closest_around(ways, prefix)?;
+        closest_around(&self.ranges, prefix)?.contains(&way).then_some(way)
     }
 
     /// Whether the prefix is left to the host's own routes, unless a node's prefix lies around it.
     pub fn leaves(&self, prefix: IpNet) -> bool {
-        closest_around(&self.own, prefix).is_some() || self.route_around(prefix).is_some()
+        self.network_around(prefix).is_some() || self.route_around(prefix).is_some()
     }
 
     /// The piece of a range that keeps the prefix off the host's own routes.

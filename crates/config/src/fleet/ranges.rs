@@ -82,8 +82,7 @@ fn texts(items: &[impl ToString]) -> Option<Value> {
 fn seeds(ranges: &[IpNet], config: &Config) -> Vec<IpNet> {
     let own = config.announce.iter().chain(&config.announce_via_default).copied();
     let own = BTreeSet::from_iter(own.filter(|&it| !is_default(it)));
-    let others =
-        BTreeSet::from_iter(nesting(ranges).0.into_iter().filter(|&it| closest_around(&own, it).is_none()));
+    let others = BTreeSet::from_iter(nesting(ranges).0.into_iter().filter(|it| !own.contains(it)));
     let inside = own.iter().copied().filter(|&it| closest_around(&others, it).is_some());
     others.iter().copied().chain(inside).take(MAX_PREFIXES).collect()
 }

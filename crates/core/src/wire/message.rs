@@ -273,7 +273,7 @@ impl RecordPart {
     const SEAT: u8 = 24;
     const RULES: u8 = 18;
     const TAGS: u8 = 19;
-    const INDIRECT: u8 = 21;
+    const FLOATING: u8 = 21;
 
     /// Adds the record's next part.
     pub(crate) fn append(&mut self, part: Self) {
@@ -412,25 +412,25 @@ impl Record {
         }
     }
 
-    /// The single addresses that the node reaches only by a route to a wider network. They come just before those that
-    /// are [routeless](Self::routeless).
-    pub fn indirect(&self) -> &[IpNet] {
+    /// The single addresses that the node's host has itself, in a network that it has a route to. They come just before those
+    /// that are [routeless](Self::routeless).
+    pub fn floating(&self) -> &[IpNet] {
         let mut items = Reader(&self.unknown);
-        let item = std::iter::from_fn(|| items.item().ok()).find(|it| it.0 == RecordPart::INDIRECT);
+        let item = std::iter::from_fn(|| items.item().ok()).find(|it| it.0 == RecordPart::FLOATING);
         let count: u16 = item.and_then(|(_, mut body)| body.varint().ok()).unwrap_or(0);
         let end = self.prefixes.len() - self.routeless().len();
         &self.prefixes[end.saturating_sub(count.into())..end]
     }
 
     /// For this node's own record, which has no such item yet. It puts those of its networks in their place.
-    pub fn set_indirect(&mut self, is_indirect: impl Fn(&IpNet) -> bool) {
+    pub fn set_floating(&mut self, is_floating: impl Fn(&IpNet) -> bool) {
         let Some(roles) = self.roles else { return };
         let end = self.prefixes.len() - self.routeless().len();
         let networks = &mut self.prefixes[roles.addresses.into()..end];
-        networks.sort_by_key(&is_indirect);
-        let count = networks.iter().filter(|it| is_indirect(it)).count();
+        networks.sort_by_key(&is_floating);
+        let count = networks.iter().filter(|it| is_floating(it)).count();
         if count > 0 {
-            self.unknown.item(RecordPart::INDIRECT, |out| out.varint(count as u64));
+            self.unknown.item(RecordPart::FLOATING, |out| out.varint(count as u64));
         }
     }
 

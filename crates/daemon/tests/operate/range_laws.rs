@@ -51,18 +51,23 @@ impl Host {
             let (route, router) = (around(network, random.random_range(lengths)), random.random_range(0..2));
             routes.extend(random.random_bool(0.7).then_some((route, ["192.0.2.2", "192.0.2.7"][router])));
         }
+        ranges.extend(random.random_bool(0.3).then(|| around(own.broadcast().into(), 22)));
         Self { has_own_table: seed % 2 == 1, ranges, own, heard, listed, protected, routes }
     }
 
-    /// A range stops what lies in it, but for this node's own network, what it protects, and the host's routes that are at least as long.
+    /// A range stops what lies in it, but for what the node protects, and its network and routes if they are at least as long.
     /// The seal alone lets any route of a host with its own table pass, as that host may go back to another daemon's.
+    /// It does the same for any host's own network.
     fn is_stopped(&self, stage: &str, address: IpAddr) -> bool {
         let closest = self.ranges.iter().filter(|it| it.contains(&address)).max_by_key(|it| it.prefix_len());
-        let wins = |route, range: IpNet| range.contains(&route) || self.has_own_table && stage == STAGES[1];
+        let wins = |route, range: IpNet| {
+            range.contains(&route)
+                || stage == STAGES[1] && (self.has_own_table || self.own.contains(&address))
+        };
         let has_route = |range| self.routes.iter().any(|it| it.0.contains(&address) && wins(it.0, range));
-        closest.is_some_and(|&range| {
-            ![self.own, self.protected].iter().any(|it| it.contains(&address)) && !has_route(range)
-        })
+        let is_own = |range: IpNet| self.own.contains(&address) && range.contains(&self.own);
+        closest
+            .is_some_and(|&range| !is_own(range) && !self.protected.contains(&address) && !has_route(range))
     }
 
     fn write_fleet(&self, world: &World, ranges: &BTreeSet<IpNet>) {

@@ -434,6 +434,25 @@ fn a_standby_that_has_never_held_a_floating_address_leaves_it_to_the_holder() {
 }
 
 #[test]
+fn a_gateway_goes_on_forwarding_an_anycast_address_that_a_node_elsewhere_has() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        [1, 2].into_iter().for_each(|node| world.configure(node, "announce = ['10.60.1.99']"));
+        world.add_uplink(1);
+        world.raise_lan(1);
+        world.run(2, "ip address add 10.60.1.99/32 dev lo");
+    });
+    let announces = || world.status(1).unwrap().prefixes.contains(&"10.60.1.99/32".parse().unwrap());
+    world.neap(1, "reload");
+    assert!(announces());
+    world.run(
+        2,
+        "ip link add lan up type veth peer name far; ip link set far up; ip address add 10.60.1.2/24 dev lan",
+    );
+    world.until("it gives way to a holder in the same network", || !announces());
+}
+
+#[test]
 fn an_address_that_the_host_had_only_for_a_moment_is_withdrawn() {
     let _together = together();
     let world = World::pair("announce = ['10.77.0.99']", "");

@@ -311,7 +311,7 @@ impl Reconciler {
             )?;
             self.faults.suspended = self.subnets.suspended();
             self.faults.wayless = self.subnets.wayless(&self.config);
-            self.faults.indirect.clone_from(self.subnets.indirect());
+            self.faults.floating.clone_from(self.subnets.floating());
             let is_wayless = |address: &IpAddr| self.faults.wayless.iter().any(|it| it.contains(address));
             self.faults.own_in_wayless = self.interfaces.local_addresses().filter(is_wayless).collect();
             self.stale.rules |= self.steering.rules.set_lost(&self.config, &self.faults.suspended);

@@ -402,6 +402,7 @@ impl Routes {
         let is_left = |prefix: &IpNet| {
             self.wanted[prefix] != Want::Routed
                 && !self.returning.contains(prefix)
+                && !self.declared.bare.contains(prefix)
                 && self.refusal(*prefix).is_none()
         };
         inside.filter(is_left).collect()
@@ -620,10 +621,12 @@ impl Routes {
             Some(want) => self
                 .known_outwards(prefix)
                 .find_map(|around| match self.wanted.get(&around) {
-                    _ if self.served.contains(&around) => Some(match self.returning.contains(&prefix) {
-                        true => (true, matches!(want, Want::Lingering(_))),
-                        false => (self.own.contains(&prefix), false),
-                    }),
+                    _ if self.served.contains(&around) && !self.is_range_inside(prefix, around) => {
+                        Some(match self.returning.contains(&prefix) {
+                            true => (true, matches!(want, Want::Lingering(_))),
+                            false => (self.own.contains(&prefix), false),
+                        })
+                    }
                     Some(&want) if is_default(around) == is_default(prefix) => {
                         (want == Want::Routed || self.awaited.contains_key(&around)).then_some((true, true))
                     }
@@ -758,8 +761,11 @@ impl Routes {
                 tracing::warn!("cannot install a kernel route to {}: {error}", route.0);
             }
         }
+        // A route that other routing daemons do not learn is not yet that of a reachable prefix.
+        let is_hidden =
+            |prefix| self.table != MAIN_TABLE && self.kinds(prefix).any(|it| matches!(it, Kind::Borrowed(_)));
         let is_settled = |prefix| {
-            self.is_routed(prefix)
+            self.is_routed(prefix) && !is_hidden(prefix)
                 || self.lacks_source(prefix)
                 || needless.iter().any(|it: &IpNet| it.contains(&prefix))
         };

@@ -85,8 +85,14 @@ impl Routes {
         let declared = &self.declared;
         let would_hide = |route| route != part || self.table != MAIN_TABLE;
         declared.bare.contains(&whole)
-            && (closest_around(&declared.own, part).is_some()
+            && (declared.network_around(part).is_some()
                 || declared.route_around(part).is_some_and(would_hide))
+    }
+
+    /// Whether the prefix is a bare range that is longer than this network around it, and so wins over it.
+    pub(super) fn is_range_inside(&self, prefix: IpNet, network: IpNet) -> bool {
+        self.declared.bare.contains(&prefix)
+            && closest_around(&self.declared.ranges, prefix).is_some_and(|range| !range.contains(&network))
     }
 
     /// The prefixes between the host's own ways and the bare ranges that would hide those. A guarded prefix around a way
@@ -108,7 +114,7 @@ impl Routes {
     pub(super) fn sealed_parts(&self, prefix: IpNet) -> impl Iterator<Item = IpNet> + use<> {
         let Declared { bare, own, .. } = &self.declared;
         let is_bare = bare.contains(&prefix);
-        let is_cut = is_bare && closest_around(own, prefix).is_none();
+        let is_cut = is_bare && self.declared.network_around(prefix).is_none();
         let pieces = if is_cut { without(&[prefix].into(), own) } else { Vec::new() };
         pieces.into_iter().chain((!is_bare).then_some(prefix))
     }

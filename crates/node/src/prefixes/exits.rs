@@ -221,13 +221,14 @@ impl Exits {
         for (probe, way) in self.ways.iter().filter(|it| !has_own || it.0.target.is_ipv4() == is_ipv4) {
             by_exit.entry(probe.exit).or_default().push(way);
         }
-        // Once an exit has failed one target, a second counts against it even if that answers through no exit.
-        let failures = |ways: &[&Way]| match ways.iter().any(|it| it.has_failed) {
-            true => ways.iter().filter(|it| it.has_failed || it.has_missed_a_run()).count(),
-            false => 0,
+        // If nothing answers through an exit that has failed one target, all count, even one that answers through no exit.
+        let failures = |ways: &[&Way]| match ways.iter().filter(|it| it.has_failed).count() {
+            1.. if ways.iter().all(|it| it.has_failed || it.has_missed_a_run()) => ways.len(),
+            failed => failed,
         };
-        let open = by_exit.values().filter(|ways| ways.iter().any(|it| it.is_open));
-        let least = open.map(|ways| failures(ways)).min().unwrap_or(0);
+        // An exit that has just announced again is open a moment before the directory has a choice, and the others have ways.
+        let open = Vec::from_iter(by_exit.values().filter(|ways| ways.iter().any(|it| it.is_open)));
+        let least = open.iter().map(|ways| failures(ways)).min().filter(|_| open.len() > 1).unwrap_or(0);
         let is_dead =
             |ways: &[&Way]| ways.iter().all(|it| it.is_silent_for(now, it.by_loss(now, DEAD_AFTER)));
         by_exit.retain(|&exit, ways| failures(ways) > least && (!self.is_held(now, exit) || is_dead(ways)));

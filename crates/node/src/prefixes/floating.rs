@@ -3,22 +3,23 @@
 //! A host that lacks such an address may still translate it, or forward to it on its LAN, so its node announces it. But a
 //! standby looks just the same. So a node leaves the address out while a reachable node has a better [`Claim`] to it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ipnet::IpNet;
 use neap_core::{NodeId, Record, Time};
 
 use super::Prefixes;
 use crate::context::Context;
+use crate::restart::Restarts;
 
 /// Why a node announces a single address.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
     /// Its host has no way there, but may translate it.
     Routeless,
-    /// Its host has a route to a network around it.
-    Indirect,
-    /// Its host has the address, or a route to just that.
+    /// Its host has a route there, or has the address outside any of its networks, as for anycast.
+    Routed,
+    /// Its host has the address, in a network in which a standby may be too.
     Held,
 }
 
@@ -29,8 +30,8 @@ impl Claim {
             record.prefixes.iter().skip(record.roles.map_or(0, |roles| roles.addresses.into()));
         networks.any(|it| *it == address).then(|| match () {
             () if record.routeless().contains(&address) => Self::Routeless,
-            () if record.indirect().contains(&address) => Self::Indirect,
-            () => Self::Held,
+            () if record.floating().contains(&address) => Self::Held,
+            () => Self::Routed,
         })
     }
 }
@@ -47,24 +48,29 @@ impl Prefixes {
         self.publish_record(cx, now);
     }
 
-    pub(super) fn set_indirect(&mut self, cx: &mut Context, now: Time, indirect: &BTreeSet<IpNet>) {
-        if *indirect != self.indirect {
-            self.indirect.clone_from(indirect);
+    pub(super) fn set_floating(&mut self, cx: &mut Context, now: Time, floating: &BTreeMap<IpNet, bool>) {
+        if *floating != self.floating {
+            self.floating.clone_from(floating);
             self.publish_record(cx, now);
         }
     }
 
     /// Call it when other nodes' records or routes may have changed.
-    pub(super) fn review_floating(&mut self, cx: &mut Context, now: Time) {
-        if !self.offered.wayless().is_empty() || !self.indirect.is_empty() {
+    pub(super) fn review_floating(&mut self, cx: &mut Context, now: Time, restarts: &Restarts) {
+        if !self.offered.wayless().is_empty() || !self.floating.is_empty() {
+            let addresses = self.offered.wayless().iter().chain(self.floating.keys());
+            let rivals = addresses.flat_map(|&it| self.directory.claimants(it));
+            self.restarting_holders = rivals.filter(|&it| restarts.awaits(it)).collect();
             self.publish_record(cx, now);
         }
     }
 
-    /// The best claim that another node has to the address, if that node is reachable and may announce it.
+    /// The best claim that another node has to the address, if that node is reachable or restarting, and may announce it.
     fn best_claim(&self, cx: &Context, address: IpNet) -> Option<Claim> {
         let counts = |&node: &NodeId| {
-            node != self.me && self.filter.check_origin(node, address).is_ok() && cx.routed.contains(&node)
+            node != self.me
+                && self.filter.check_origin(node, address).is_ok()
+                && (cx.routed.contains(&node) || self.restarting_holders.contains(&node))
         };
         let rivals = self.directory.claimants(address).filter(counts);
         rivals.filter_map(|node| Claim::of(cx.router.record(node)?, address)).max()
@@ -74,8 +80,9 @@ impl Prefixes {
         let mut record = self.offered.clone();
         // A host that has answered from an address translates it, and goes on doing so.
         let wayless = record.wayless().iter().filter(|it| it.prefix_len() == it.max_prefix_len());
-        let indirect = self.indirect.iter().filter(|&&it| Claim::of(&record, it) == Some(Claim::Held));
-        let own = wayless.map(|&it| (it, Claim::Routeless)).chain(indirect.map(|&it| (it, Claim::Indirect)));
+        let indirect = self.floating.iter().filter(|it| !it.1).map(|it| it.0);
+        let indirect = indirect.filter(|&&it| Claim::of(&record, it) == Some(Claim::Routed));
+        let own = wayless.map(|&it| (it, Claim::Routeless)).chain(indirect.map(|&it| (it, Claim::Routed)));
         let yielded = BTreeMap::from_iter(own.filter(|&(it, claim)| self.best_claim(cx, it) > Some(claim)));
         if let Some(roles) = record.roles.as_mut().filter(|_| !yielded.is_empty()) {
             record.prefixes.retain(|it| !yielded.contains_key(it));
@@ -84,7 +91,7 @@ impl Prefixes {
                 roles.lost.get_or_insert_default().extend(yielded.into_keys());
             }
         }
-        record.set_indirect(|it| self.indirect.contains(it));
+        record.set_floating(|it| self.floating.get(it) == Some(&true));
         if cx.router.record(self.me) != Some(&record) {
             self.directory.set_own_record(now, &record);
             self.conflicts.invalidate();

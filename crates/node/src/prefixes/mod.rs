@@ -51,8 +51,10 @@ pub struct Prefixes {
     me: NodeId,
     /// See [`Self::offered`].
     offered: Record,
-    /// See [`neap_host::Faults::indirect`].
-    indirect: BTreeSet<IpNet>,
+    /// See [`neap_host::Faults::floating`].
+    floating: BTreeMap<IpNet, bool>,
+    /// The nodes that have one of this node's floating addresses, and are restarting.
+    restarting_holders: BTreeSet<NodeId>,
     directory: Directory,
     filter: Filter,
     /// Unreachable nodes whose records an operator has set aside, or that are revoked.
@@ -104,7 +106,8 @@ impl Prefixes {
         Self {
             me: config.id,
             offered: record.clone(),
-            indirect: BTreeSet::new(),
+            floating: BTreeMap::new(),
+            restarting_holders: BTreeSet::new(),
             directory,
             filter: Filter {
                 endpoints: last_endpoints.iter().map(|it| it.1).collect(),
@@ -241,7 +244,7 @@ impl Prefixes {
     /// Follows the encrypted peers' addresses, and the host's own ways inside the ranges.
     pub fn follow_tunnels(&mut self, cx: &mut Context, now: Time, peers: &Peers, host: &HostView) {
         self.directory.set_declared(host.declared.clone());
-        self.set_indirect(cx, now, &host.faults.indirect);
+        self.set_floating(cx, now, &host.faults.floating);
         for node in
             self.endpoints.review(cx, now, peers, &self.filter, &self.directory, &host.faults.suspended)
         {
@@ -406,7 +409,7 @@ impl Prefixes {
             {
                 self.read_record(cx, now, node);
             }
-            self.review_floating(cx, now);
+            self.review_floating(cx, now, restarts);
             // Nearness takes searches of the whole map, and a failure brings a refresh every few milliseconds.
             let metric: Box<dyn Fn(NodeId) -> Metric> = match self.directory.has_choice_due() {
                 true => Box::new(cx.router.nearness(now)),

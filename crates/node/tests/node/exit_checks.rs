@@ -176,9 +176,24 @@ fn a_failure_is_remembered_while_its_exit_withdraws() {
     set_exit(&mut network, 2, 0.0);
     network.until("it leaves", |it| exits(it) == [3; 2]);
     let announcing = network[2].config.clone();
-    for config in [announcing.replace("'0.0.0.0/0', '::/0'", ""), announcing].into_iter().cycle().take(6) {
+    for config in [announcing.replace("'0.0.0.0/0', '::/0'", ""), announcing].into_iter().cycle().take(80) {
         network[2].config = config;
         network.reload(2);
-        assert!(stays_at(&mut network, 3, 20));
+        // That shifts each announcement against the rounds of probes.
+        network.run_for(Span::millis(3));
+        assert!(stays_at(&mut network, 3, 14));
+    }
+}
+
+#[test]
+fn nothing_moves_for_a_target_that_goes_down_everywhere_while_each_exit_fails_another() {
+    const THIRD: &str = "20.0.0.3";
+    let mut network = with_two_exits();
+    [2, 3].into_iter().for_each(|exit| set_way(&mut network, exit, THIRD, 1.0));
+    network[1].config = network[1].config.replace("exit_check = [", &format!("exit_check = ['{THIRD}', "));
+    network.reload(1);
+    for (exits, target) in [(&[3][..], TARGETS[1]), (&[2], TARGETS[0]), (&[2, 3], THIRD)] {
+        exits.iter().for_each(|&exit| set_way(&mut network, exit, target, 0.0));
+        assert!(stays_at(&mut network, 2, 30), "{target}");
     }
 }
