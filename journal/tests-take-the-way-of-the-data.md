@@ -31,4 +31,4 @@ With `net.ipv6.auto_flowlabels = 3` the kernel labels the daemon's datagrams any
 
 ## The test
 
-`relayed_alike.rs` draws an underlay from a seed, and plays one flow over it with the relay off, on, and with `xdp`. Once the fault has been noticed, every packet must arrive in order. Six of its named cases and its first seed fail on 0.5.0. Its first sixteen seeds also found bug 1860.
+`relayed_alike.rs` draws an underlay from a seed, and plays one flow over it with the relay off, on, and with `xdp`. Once the fault has been noticed, every packet must arrive in order. Six of its named cases and its first seed fail on 0.5.0. Its first sixteen seeds also found bug 1844.

@@ -1,4 +1,4 @@
-# Bug 1860: batches that were lost leave a false limit behind
+# Bug 1844: batches that were lost leave a false limit behind
 
 Found by the differential test of the kernel's relay, which a Claude model wrote, on real daemons.
 
