@@ -205,7 +205,9 @@ impl<'a> Gateways<'a> {
     }
 
     fn give_up(&mut self, pass: Pass, key: PrivateKey) -> anyhow::Result<()> {
-        self.call(key, Applicant::giving_up(pass), |it| it.has_given_up(neap_sys::now()).then_some(Ok(())))
+        self.call(key, Applicant::giving_up(pass), |it| {
+            it.has_given_up(neap_sys::now()).then_some(Ok(())).or(it.outcome.clone().map(|it| it.map(drop)))
+        })
     }
 
     fn ask_for_seat(&mut self, pass: Pass, key: PrivateKey) -> anyhow::Result<Arc<Seat>> {

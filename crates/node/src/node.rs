@@ -235,7 +235,7 @@ impl Node {
             Input::StandIn(late) => self.cx.router.hear_stand_in(now, late),
             Input::Saved { number, is_written } => {
                 self.cx.out.is_saving = number < self.cx.out.last_save;
-                self.pools.saved(number, is_written);
+                self.pools.saved(&mut self.cx, number, is_written);
             }
             Input::HistoryAnswer(id, answer) => tell(&mut self.cx, now, Asker::Node(id), answer),
             Input::HistoryRefused(batch) => self.records.history_refused(batch),
@@ -808,6 +808,7 @@ impl Node {
                     .and_then(|far| self.finding.meet(&mut self.cx, now, &self.peers, far, (address, time))),
             ),
             Errand::Roll { pool, from, since } => Answer::Roll(self.pools.page(&self.cx, &pool, from, since)),
+            Errand::Names { names } => Answer::Names(self.pools.names_in_use(&self.cx, &names)),
             Errand::Seats { ids } => {
                 Answer::Seats(self.cx.roll.iter().flat_map(|it| it.seats_of(&ids)).collect())
             }

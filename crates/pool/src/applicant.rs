@@ -98,6 +98,15 @@ impl Applicant {
                 (self.seat, self.next_request) = (Some(seat.clone()), now);
                 return self.round = Round { asked: Some(gateway), ..Round::default() };
             }
+            // The gateway may have a seat that it cannot yet confirm, so the wait begins anew.
+            &Reply::Refused(why)
+                if self.is_giving_up
+                    && self.seat.is_none()
+                    && why.is_passing()
+                    && why != Refusal::NoPolicy =>
+            {
+                return (self.round.since, self.outcome) = (None, Some(Err(why)));
+            }
             _ if self.is_giving_up => _ = self.round.asked.take_if(|it| *it == gateway),
             Reply::Seated(seat) if self.round.asked.is_none_or(|it| it == gateway) => {
                 (self.seat, self.is_lost) = (Some(seat.clone()), false);

@@ -1,12 +1,15 @@
 //! Keeps each server's request until the gateway knows enough to answer it, and has stored what the answer confirms.
 //!
-//! Gateways that reach each other admit by turns. One first *claims* its turn, which shows in its pages, and then reads all the
-//! others. Of two that do so at once, at least one sees the other's claim or the member that it has led to. The one with the
-//! higher id then withdraws, and tries again later. So together they keep to a pool's size, and give no name out twice.
+//! Gateways that reach each other admit by turns. One first *claims* its turn, which shows in its answers. It then reads the
+//! pool's other gateways, and asks those of other pools about the name. Of two that do so at once, at least one sees the other's
+//! claim or the member that it has led to. The one with the higher id then withdraws, and tries again later. So together they
+//! keep to a pool's size, and give no name out twice.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use neap_api::control::pools::{Bookmark, RollPage};
+use neap_api::control::errand::Errand;
+use neap_api::control::pools::{Bookmark, NamesInUse, RollPage};
 use neap_config::keys::PublicKey;
 use neap_config::policy::{Policy, Pool, digest};
 use neap_core::{NodeId, Span, Time};
@@ -14,8 +17,9 @@ use neap_core::{NodeId, Span, Time};
 use crate::frame::{Refusal, Reply, Request};
 use crate::gate::{Gate, Verdict};
 use crate::inquiry::{Inquiry, Question, READ_EVERY};
+use crate::names::{Names, Standing};
 use crate::roll::Roll;
-use crate::seat::Seat;
+use crate::seat::{Pass, Seat};
 
 /// A request that is still undecided after this long is refused for now, so that no claim or answer outlives its reasons.
 const DECIDED_WITHIN: Span = Span::secs(4);
@@ -44,6 +48,7 @@ pub struct Desk {
     /// Each server's latest request, by its key.
     petitions: BTreeMap<PublicKey, Petition>,
     inquiry: Inquiry,
+    names: Names,
     /// The roll's latest revision that is on the disk.
     stored: u64,
     /// The ids that it has given out and has yet to store, each with the revision. No other gateway hears of these, as it could
@@ -73,12 +78,6 @@ impl Petition {
 
     fn wanted(&self) -> Option<Time> {
         if let Stage::Looking(since) | Stage::Claiming(since) = self.stage { Some(since) } else { None }
-    }
-
-    /// The one pool whose gateways must be read, unless those of all must. Only they can know better whether a seat holds.
-    fn scope(&self) -> Option<&str> {
-        let is_looking = self.is_keep() && !matches!(self.stage, Stage::Claiming(_));
-        is_looking.then_some(&self.request.pass().invitation.pool)
     }
 
     fn is_keep(&self) -> bool {
@@ -128,7 +127,12 @@ impl Desk {
 
     /// Takes the JSON that another node has answered with, or nothing if the errand has failed.
     pub fn hear_answer(&mut self, now: Time, roll: &mut Roll, question: Question, answer: Option<&[u8]>) {
-        self.inquiry.hear_answer(now, roll, question, answer);
+        match &question.errand {
+            Errand::Names { names } => {
+                self.names.hear_answer(roll.me, &question, names, answer.unwrap_or_default())
+            }
+            _ => self.inquiry.hear_answer(now, roll, question, answer),
+        }
         self.is_due = true;
     }
 
@@ -141,7 +145,7 @@ impl Desk {
 
     /// When [`Self::advance`] is next needed. Call that also when the policy or the routes have changed.
     pub fn deadline(&self) -> Time {
-        if self.is_due { Time(0) } else { self.inquiry.deadline }
+        if self.is_due { Time(0) } else { self.inquiry.deadline.min(self.names.deadline) }
     }
 
     /// Decides what can be decided, and gives the errands to start.
@@ -168,8 +172,15 @@ impl Desk {
             }
             self.petitions.insert(key, petition);
         }
-        let wanted = self.petitions.values().filter_map(|it| Some((it.wanted()?, it.scope())));
-        self.inquiry.poll(now, &Vec::from_iter(wanted))
+        let (open, policy) = (self.petitions.values(), &roll.policy);
+        let wanted = open.clone().filter_map(|it| Some((it.wanted()?, &*it.request.pass().invitation.pool)));
+        let claims = open.filter_map(|it| match (&it.stage, it.request.pass()) {
+            (&Stage::Claiming(since), pass) => Some((pass.name_digest, pass.pool(policy).ok()?, since)),
+            _ => None,
+        });
+        let mut questions = self.names.poll(now, &Vec::from_iter(claims), policy, gate.routed);
+        questions.extend(self.inquiry.poll(now, &Vec::from_iter(wanted)));
+        questions
     }
 
     /// The petition's next stage, if it moves on.
@@ -193,13 +204,13 @@ impl Desk {
             (_, Ok(pool)) => pool,
         };
         let has_listened = self.inquiry.has_listened(now, roll, pool);
-        let has_read = |since| has_listened && self.inquiry.has_read_gateways_since(since, it.scope());
+        let has_read = |since| has_listened && self.inquiry.has_read_gateways_since(since, pool);
         if it.wanted().is_some_and(|since| !has_read(since))
             && !it.request.seat().is_some_and(|it| roll.holds(it))
         {
             return None;
         }
-        let rival = self.inquiry.rival(pool, it.request.pass().name_digest);
+        let rival = self.inquiry.rival(pool);
         Some(match (gate.judge(roll, pool, &it.request, has_listened), &it.stage) {
             (Verdict::Certain(reply), _) => it.answer(roll, reply),
             (Verdict::Likely(Reply::Refused(_)) | Verdict::Admit, _)
@@ -216,8 +227,21 @@ impl Desk {
             (Verdict::Admit, Stage::New) => Stage::Claiming(now),
             (Verdict::Admit, _) if rival.is_some_and(|it| it < roll.me) => Stage::Looking(now),
             (Verdict::Admit, &Stage::Claiming(since)) if rival.is_none() && !is_behind && has_read(since) => {
-                let reply = gate.admit(roll, pool, &it.request).map_or_else(Reply::Refused, Reply::Seated);
-                it.answer(roll, reply)
+                match self.names.standing(
+                    now,
+                    (it.request.pass().name_digest, pool, since),
+                    &policy,
+                    gate.routed,
+                )? {
+                    Standing::Free => {
+                        let reply =
+                            gate.admit(roll, pool, &it.request).map_or_else(Reply::Refused, Reply::Seated);
+                        it.answer(roll, reply)
+                    }
+                    Standing::Claimed { by_lower: false } => Stage::Claiming(now),
+                    Standing::Claimed { by_lower: true } => return refuse(Refusal::CatchingUp),
+                    Standing::Taken => return refuse(Refusal::Name),
+                }
             }
             (Verdict::Admit, _) => Stage::Claiming(now),
         })
@@ -229,13 +253,17 @@ impl Desk {
     }
 
     /// Takes the outcome of saving this [revision](Roll::revision) of the roll.
-    pub fn saved(&mut self, revision: u64, is_written: bool) {
+    pub fn saved(&mut self, roll: &mut Roll, revision: u64, is_written: bool) {
         if is_written {
             return self.stored = self.stored.max(revision);
         }
+        // Nobody has heard of these seats, and they must not keep their servers from trying again with other keys.
+        let withdrawn = Vec::from_iter(self.unstored.extract_if(.., |_, it| *it <= revision).map(|it| it.0));
+        withdrawn.iter().for_each(|&id| roll.hear_goodbye(id));
         for petition in self.petitions.values_mut() {
-            if matches!(petition.stage, Stage::Saving(_, wanted) if (self.stored + 1..=revision).contains(&wanted))
-            {
+            let Stage::Saving(reply, wanted) = &petition.stage else { continue };
+            let is_withdrawn = matches!(reply, Reply::Seated(seat) if withdrawn.contains(&seat.id));
+            if is_withdrawn || (self.stored + 1..=revision).contains(wanted) {
                 petition.stage = Stage::Done(Reply::Refused(Refusal::Unsaved));
             }
         }
@@ -262,7 +290,26 @@ impl Desk {
         replies
     }
 
-    /// The answer to another node's [`Errand::Roll`](neap_api::control::errand::Errand::Roll).
+    /// The servers that it is about to admit.
+    fn claims(&self) -> impl Iterator<Item = &Pass> {
+        let claiming = self.petitions.values().filter(|it| match &it.stage {
+            Stage::Saving(Reply::Seated(seat), _) => self.unstored.contains_key(&seat.id),
+            stage => matches!(stage, Stage::Claiming(_)),
+        });
+        claiming.map(|it| it.request.pass())
+    }
+
+    /// The answer to another gateway's [`Errand::Names`].
+    pub fn names_in_use(&self, roll: &Roll, names: &[u64]) -> NamesInUse {
+        let among = |pass: &Pass| Some(pass.name_digest.0).filter(|it| names.contains(it));
+        let is_own = |it: &&Arc<Seat>| roll.own_pools().any(|pool| pool.block_of(it.id).is_some());
+        let named =
+            roll.members().filter(|it| among(&it.pass).is_some() && !self.unstored.contains_key(&it.id));
+        let taken = named.filter(is_own).map(|it| it.pass.name_digest.0).collect();
+        NamesInUse { taken, claimed: self.claims().filter_map(among).collect() }
+    }
+
+    /// The answer to another node's [`Errand::Roll`].
     pub fn page(&self, roll: &Roll, pool: &str, from: NodeId, since: Option<Bookmark>) -> RollPage {
         let run = self.run.filter(|_| roll.own_pools().any(|it| it.name == pool));
         let mut page = roll.page(
@@ -271,11 +318,7 @@ impl Desk {
             since.filter(|it| Some(it.0) == run).map_or(0, |it| it.1.saturating_add(1)),
         );
         page.rows.retain(|it| !self.unstored.contains_key(&NodeId(it.0)));
-        let claiming = self.petitions.values().filter(|it| match &it.stage {
-            Stage::Saving(Reply::Seated(seat), _) => self.unstored.contains_key(&seat.id),
-            stage => matches!(stage, Stage::Claiming(_)),
-        });
-        let passes = claiming.map(|it| it.request.pass()).filter(|it| it.invitation.pool == pool);
+        let passes = self.claims().filter(|it| it.invitation.pool == pool);
         RollPage {
             claims: passes.map(|it| it.name_digest.0).collect(),
             bookmark: run.map(|it| Bookmark(it, roll.revision())),

@@ -130,7 +130,11 @@ impl Gate<'_> {
         let blocks =
             pool.blocks.iter().filter(|it| it.gateway == roll.me && it.keys.contains(&self.key.public));
         let ids = blocks.flat_map(|it| it.numbers()).map(NodeId);
-        let ids = ids.filter(|&id| !self.routed.contains(&id) && roll.policy.claim_on(id).is_none());
+        // A policy of 0.5.0 may have set aside only ids that lie in a node's network. No node's own address is given in any case.
+        let is_bound = ids.clone().all(|id| roll.policy.claim_on(id).is_some());
+        let is_usable =
+            |id| roll.policy.claim_on(id).is_none_or(|it| is_bound && it.prefix_len() < it.max_prefix_len());
+        let ids = ids.filter(|&id| !self.routed.contains(&id) && is_usable(id));
         // The key decides among those that were never used. So a gateway that has forgotten all seldom repeats its last choice.
         let (key, lost) = (request.pass().key.0, request.seat());
         let lot = u16::from_be_bytes([key[0], key[1]]) | 1;

@@ -2,8 +2,8 @@
 //!
 //! No disk shows whether it is old, so every start begins with this. The *witnesses* of a gateway's own pool are the other
 //! gateways and a few neighbours, as far as they can be reached. Each is read when it appears, and later they are read in turn.
-//! That also ends a duplicate that two gateways have admitted while they were parted. Before an admission, all gateways of all
-//! pools are read, as names are the whole fleet's.
+//! That also ends a duplicate that two gateways have admitted while they were parted. Before an admission, all the
+//! pool's gateways are read.
 
 use std::collections::BTreeMap;
 
@@ -14,16 +14,14 @@ use neap_core::{NodeId, Span, Time};
 
 use crate::gate::Gate;
 use crate::roll::Roll;
-use crate::seat::{Name, Seat};
+use crate::seat::Seat;
 
 /// A running member calls a gateway that it has lost within this time. It may be the only node that knows of its seat.
 pub const MEMBERS_CALL_WITHIN: Span = Span::secs(2);
 pub(crate) const READ_EVERY: Span = Span::secs(5);
-/// A node answers about ten errands a second, so none is read anew any sooner. One reading serves all servers that have called.
-const REST: Span = Span::millis(250);
-const WITNESS_ANSWERS_WITHIN: Span = Span::secs(5);
-/// The gateway of another pool is waited for only briefly, as a server that has called waits too.
-const OTHER_ANSWERS_WITHIN: Span = Span::millis(1500);
+/// A node answers only so many errands, so none is asked anew any sooner. One reading serves all servers that have called.
+pub(crate) const REST: Span = Span::millis(250);
+const ANSWERED_WITHIN: Span = Span::secs(5);
 /// So many neighbours are witnesses beside the other gateways, which may all have lost their disks together.
 const NEIGHBOURS: usize = 3;
 
@@ -32,8 +30,8 @@ pub struct Question {
     pub node: NodeId,
     pub errand: Errand,
     pub patience: Span,
-    pool: String,
-    number: u64,
+    pub(crate) pool: String,
+    pub(crate) number: u64,
 }
 
 /// One pass through a node's roll of one pool.
@@ -41,7 +39,7 @@ pub struct Question {
 struct Reading {
     began: Time,
     policy_version: u64,
-    claims: Vec<Name>,
+    has_claims: bool,
     /// That of its first page.
     bookmark: Option<Bookmark>,
 }
@@ -98,10 +96,9 @@ impl Inquiry {
             let new = Watch { listened_at: now + MEMBERS_CALL_WITHIN, has_heard_any: false, turn: 0 };
             self.watches.insert(name.clone(), watches.remove(name).unwrap_or(new));
         }
-        for pool in roll.policy.pools.iter().filter(|_| !self.watches.is_empty()) {
+        for pool in roll.own_pools() {
             let is_witness = |it: &&NodeId| !pool.gateways.contains(it) && (gate.is_neighbour)(**it);
-            let wanted = if self.watches.contains_key(&pool.name) { NEIGHBOURS } else { 0 };
-            let neighbours = roll.policy.nodes.keys().filter(is_witness).take(wanted);
+            let neighbours = roll.policy.nodes.keys().filter(is_witness).take(NEIGHBOURS);
             for &node in pool.gateways.iter().chain(neighbours).filter(|it| gate.routed.contains(it)) {
                 let key = (pool.name.clone(), node);
                 let source = sources.remove(&key).unwrap_or_default();
@@ -116,7 +113,7 @@ impl Inquiry {
     }
 
     /// Gives the errands to start now. The readings that are `wanted` are as in [`Self::has_read_gateways_since`].
-    pub fn poll(&mut self, now: Time, wanted: &[(Time, Option<&str>)]) -> Vec<Question> {
+    pub fn poll(&mut self, now: Time, wanted: &[(Time, &str)]) -> Vec<Question> {
         let is_turn = now >= self.next_turn;
         if is_turn {
             self.next_turn = now + READ_EVERY;
@@ -137,7 +134,7 @@ impl Inquiry {
             let since =
                 self.watches.get(pool).map(|it| if now < it.listened_at { Time(0) } else { it.listened_at });
             let is_whole = since.is_some_and(|it| !source.is_read_since(it)) || source.has_turn;
-            let mut wanted = wanted.iter().filter(|it| source.is_gateway && it.1.is_none_or(|it| it == pool));
+            let mut wanted = wanted.iter().filter(|it| source.is_gateway && it.1 == pool);
             if source.next.is_none() && !is_whole && wanted.all(|it| source.is_read_since(it.0)) {
                 continue;
             }
@@ -154,14 +151,12 @@ impl Inquiry {
             };
             source.has_turn &= source.next.is_some();
             let errand = source.next.get_or_insert_with(first).1.clone();
-            let patience =
-                if self.watches.contains_key(pool) { WITNESS_ANSWERS_WITHIN } else { OTHER_ANSWERS_WITHIN };
             self.asked += 1;
             source.awaited = Some(self.asked);
             questions.push(Question {
                 node: *node,
                 errand,
-                patience,
+                patience: ANSWERED_WITHIN,
                 pool: pool.clone(),
                 number: self.asked,
             });
@@ -169,7 +164,7 @@ impl Inquiry {
         questions
     }
 
-    /// Takes the JSON of an answer, if one has come. A failed errand to a witness is tried again.
+    /// Takes the JSON of an answer, if one has come. An errand that has failed is tried again.
     pub fn hear_answer(&mut self, now: Time, roll: &mut Roll, question: Question, answer: Option<&[u8]>) {
         let Question { node, errand, pool, number, .. } = question;
         let source = self.sources.get_mut(&(pool.clone(), node)).filter(|it| it.awaited == Some(number));
@@ -180,11 +175,6 @@ impl Inquiry {
         let has_listened = watch.as_ref().is_none_or(|it| reading.began >= it.listened_at);
         let next = match take_answer(roll, &pool, &errand, answer, &mut reading, has_listened) {
             Ok(next) => next,
-            // One site's trouble must not keep servers out of all pools. If a name is then given twice, the earlier keeps it.
-            Err(_) if watch.is_none() => {
-                reading.bookmark = source.last.as_ref().and_then(|it| it.bookmark);
-                None
-            }
             Err(_) => return (source.next, source.rests_until) = (Some((reading, errand)), now + REST),
         };
         if let Some(errand) = next {
@@ -216,20 +206,15 @@ impl Inquiry {
             && (roll.policy.nodes.len() == 1 || self.watches.get(&pool.name).is_some_and(knows))
     }
 
-    /// Whether every gateway that can be reached has been read at that time or later: those of one `pool`, or else those of all.
-    pub fn has_read_gateways_since(&self, time: Time, pool: Option<&str>) -> bool {
-        let mut sources =
-            self.sources.iter().filter(|(key, it)| it.is_gateway && pool.is_none_or(|it| it == key.0));
-        sources.all(|(_, it)| it.is_read_since(time))
+    /// Whether each of the pool's gateways that can be reached has been read at that time or later.
+    pub fn has_read_gateways_since(&self, time: Time, pool: &Pool) -> bool {
+        self.witnesses(pool).all(|it| !it.is_gateway || it.is_read_since(time))
     }
 
-    /// The lowest of the gateways that were about to admit a server into this pool, or one of this name, when they were last read.
-    pub fn rival(&self, pool: &Pool, name: Name) -> Option<NodeId> {
-        let is_rival = |(key, source): &(&(String, NodeId), &Source)| {
-            let mut claims = source.last.iter().filter(|_| source.is_gateway).flat_map(|it| &it.claims);
-            claims.any(|&it| key.0 == pool.name || it == name)
-        };
-        self.sources.iter().filter(is_rival).map(|it| it.0.1).min()
+    /// The lowest of the gateways that were about to admit a server into this pool when they were last read.
+    pub fn rival(&self, pool: &Pool) -> Option<NodeId> {
+        let claims = |it: &Source| it.is_gateway && it.last.iter().any(|it| it.has_claims);
+        self.sources.iter().find(|(key, it)| key.0 == pool.name && claims(it)).map(|it| it.0.1)
     }
 }
 
@@ -249,7 +234,7 @@ fn take_answer(
             roll.hear_page(pool, &page, has_listened);
             reading.policy_version = page.policy_version;
             reading.bookmark = reading.bookmark.or(page.bookmark);
-            reading.claims.extend(page.claims.iter().map(|&it| Name(it)));
+            reading.has_claims |= !page.claims.is_empty();
             if let Some(from) = page.next.filter(|&next| next > from) {
                 return Ok(Some(Errand::Roll { pool: pool.into(), from, since }));
             }

@@ -12,6 +12,7 @@ mod desk;
 mod frame;
 mod gate;
 mod inquiry;
+mod names;
 mod roll;
 mod seat;
 #[cfg(test)]

@@ -66,7 +66,8 @@ fn ask(roll: &mut Roll, wall: Timestamp, server: u8, request: &Request) -> Reply
         return Reply::Refused(why);
     }
     (0..3).for_each(|_| assert!(desk.advance(later, &gate, roll).is_empty()));
-    desk.saved(roll.revision(), true);
+    let revision = roll.revision();
+    desk.saved(roll, revision, true);
     Reply::decode(&desk.take_replies(roll).remove(0).1.encode()).unwrap()
 }
 

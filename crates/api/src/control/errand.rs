@@ -83,6 +83,8 @@ pub enum Errand {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         since: Option<Bookmark>,
     },
+    /// Answered with a [`NamesInUse`](super::pools::NamesInUse).
+    Names { names: Vec<u64> },
     /// Answered with the seats of these ids' last holders, in Base64, as far as the node has them.
     Seats { ids: Vec<u16> },
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.

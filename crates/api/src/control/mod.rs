@@ -502,6 +502,7 @@ pub enum Answer {
     SeenAt(Option<std::net::SocketAddr>),
     Roll(pools::RollPage),
     Seats(Vec<String>),
+    Names(pools::NamesInUse),
     Leaving(pools::Leaving),
     Policy(Option<policy::Packed>),
     PolicyStatus(Option<policy::PolicyStatus>),

@@ -51,6 +51,16 @@ pub struct RollPage {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Bookmark(pub u32, pub u64);
 
+/// Those of the digests of some names that a gateway's pools have, and those that it is about to admit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NamesInUse {
+    pub taken: Vec<u64>,
+    pub claimed: Vec<u64>,
+}
+
+/// So many digests of names fit an errand.
+pub const MOST_NAMES: usize = 40;
 /// The most seats that one errand may ask for.
 pub const MOST_SEATS: usize = 16;
 

@@ -127,6 +127,13 @@ impl Errands {
         }
     }
 
+    /// Gives most of the cost of an acknowledgement and a reply back, if the two come to a fraction of one part.
+    pub fn refund_if_short(&mut self, reply: &[u8]) {
+        if reply.len() <= MAX_REQUEST / 5 {
+            self.paid = Time(self.paid.0.saturating_sub(2 * PART_COST.0 * 9 / 10));
+        }
+    }
+
     fn send_part(&mut self, now: Time, id: ErrandId, part: u16, last: bool, bytes: &[u8]) {
         self.paid = self.paid.max(now) + PART_COST;
         self.outbox.push((id, CensusBody::Reply { part, last, bytes: bytes.into() }));

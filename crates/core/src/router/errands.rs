@@ -44,6 +44,12 @@ impl Router {
         self.send_errands();
     }
 
+    /// The same for an errand that has taken next to no work. If its reply is short too, it uses a tenth of the usual allowance.
+    pub fn reply_cheaply(&mut self, now: Time, id: ErrandId, reply: &[u8]) {
+        self.reply(now, id, reply);
+        self.census.errands.refund_if_short(reply);
+    }
+
     fn round_trip(&self, node: NodeId) -> Option<Span> {
         let metric = self.metric(node);
         metric.is_finite().then(|| Span(metric.plain().0.into()) * 2)

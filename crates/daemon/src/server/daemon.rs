@@ -169,6 +169,9 @@ impl Daemon {
     /// fails leaves all the same, as it may be about to be scrapped for that.
     fn leave(&self) -> Answer {
         let noted = self.seat.note_left();
+        // The command has drained the node, which the next member on this disk must not inherit.
+        self.store.update_node(neap_node::saved::Update::Drained(false));
+        self.store.save();
         match self.ask(Request::Leave) {
             Answer::Leaving(leaving) => {
                 let failure = noted.or_else(|_| self.seat.note_left()).err().filter(|_| self.store.is_kept);

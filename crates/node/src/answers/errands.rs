@@ -27,6 +27,10 @@ pub fn tell(cx: &mut Context, now: Time, asker: Asker, answer: Answer) {
     match asker {
         Asker::Client(client) => cx.out.answer(client, answer),
         Asker::Node(id) => match serde_json::to_vec(&answer) {
+            // Gateways ask each other these for each admission, and they take next to no work.
+            Ok(reply) if matches!(answer, Answer::Roll(_) | Answer::Names(_)) && reply.len() <= MAX_REPLY => {
+                cx.router.reply_cheaply(now, id, &reply)
+            }
             Ok(reply) if reply.len() <= MAX_REPLY => cx.router.reply(now, id, &reply),
             _ => tell(cx, now, asker, Answer::refused("its answer is too long")),
         },

@@ -145,9 +145,9 @@ impl Gateway {
         }
     }
 
-    pub fn saved(&mut self, number: u64, is_written: bool) {
-        if let Some((_, revision)) = self.saving.take_if(|it| it.0 <= number) {
-            self.desk.saved(revision, is_written);
+    pub fn saved(&mut self, cx: &mut Context, number: u64, is_written: bool) {
+        if let Some(((_, revision), roll)) = self.saving.take_if(|it| it.0 <= number).zip(cx.roll.as_mut()) {
+            self.desk.saved(roll, revision, is_written);
         }
     }
 

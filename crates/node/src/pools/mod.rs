@@ -11,7 +11,7 @@ mod member;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use neap_api::control::pools::{Bookmark, MemberStatus, PoolStatus, RollPage};
+use neap_api::control::pools::{Bookmark, MemberStatus, NamesInUse, PoolStatus, RollPage};
 use neap_config::PeerConfig;
 use neap_core::{NodeId, Record, Span, Time};
 use neap_pool::{MEMBERS_CALL_WITHIN, Reply, Request, Roll, SavedRow, Seat};
@@ -145,8 +145,8 @@ impl Pools {
         self.gateway.remember(cx);
     }
 
-    pub fn saved(&mut self, number: u64, is_written: bool) {
-        self.gateway.saved(number, is_written);
+    pub fn saved(&mut self, cx: &mut Context, number: u64, is_written: bool) {
+        self.gateway.saved(cx, number, is_written);
     }
 
     /// The ids whose holders may have come, gone or changed.
@@ -199,6 +199,10 @@ impl Pools {
 
     pub fn status(&self, cx: &Context, now: Time) -> Vec<PoolStatus> {
         self.gateway.status(cx, now)
+    }
+
+    pub fn names_in_use(&self, cx: &Context, names: &[u64]) -> NamesInUse {
+        cx.roll.as_ref().map(|it| self.gateway.desk.names_in_use(it, names)).unwrap_or_default()
     }
 
     pub fn page(&self, cx: &Context, pool: &str, from: u16, since: Option<Bookmark>) -> RollPage {

@@ -50,7 +50,8 @@ fn answer(request: &Request) -> Reply {
         return Reply::Refused(why);
     }
     (0..3).for_each(|_| drop(desk.advance(later, &gate, roll)));
-    desk.saved(roll.revision(), true);
+    let revision = roll.revision();
+    desk.saved(roll, revision, true);
     desk.take_replies(roll).remove(0).1
 }
 

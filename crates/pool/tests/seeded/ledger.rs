@@ -13,7 +13,7 @@ const LEEWAY: Span = Span::millis(2500);
 struct Entry {
     seat: Arc<Seat>,
     given: Time,
-    /// When its join was last confirmed, or it last had a route.
+    /// When it last had a route. Until then it is when it was given, once its join has been confirmed.
     alive: Option<Time>,
     is_given_up: bool,
     /// Its id or name has been another's while it had no place.
@@ -104,9 +104,9 @@ impl Ledger {
         });
     }
 
-    pub fn note_confirmed(&mut self, now: Time, seat: &Seat, is_by_join: bool) {
+    pub fn note_confirmed(&mut self, seat: &Seat, is_by_join: bool) {
         let entry = self.entry(seat);
-        entry.alive = if is_by_join { Some(now) } else { entry.alive };
+        entry.alive = if is_by_join { Some(entry.given) } else { entry.alive };
     }
 
     /// The server has been told that the seat is no longer its own.

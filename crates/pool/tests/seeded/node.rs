@@ -134,6 +134,7 @@ impl Node {
             Errand::Roll { pool, from, since } => {
                 serde_json::to_vec(&desk.page(roll, pool, NodeId(*from), *since))
             }
+            Errand::Names { names } => serde_json::to_vec(&desk.names_in_use(roll, names)),
             Errand::Seats { ids } => serde_json::to_vec(&roll.seats_of(ids)),
             _ => unreachable!(),
         };
@@ -171,7 +172,7 @@ impl Node {
         }
         members.iter().for_each(|seat| _ = it.roll.hear(seat));
         if let Some((rows, revision, _)) = it.writing.take_if(|it| now >= it.2) {
-            it.desk.saved(revision, !self.is_disk_full);
+            it.desk.saved(&mut it.roll, revision, !self.is_disk_full);
             self.disk = if self.is_disk_full { std::mem::take(&mut self.disk) } else { rows };
         }
         let mut messages = Vec::new();

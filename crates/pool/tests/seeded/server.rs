@@ -122,7 +122,7 @@ impl Server {
                             .iter()
                             .filter(|it| it.0 != seat)
                             .for_each(|it| ledger.note_lost(now, &it.0));
-                        ledger.note_confirmed(now, &seat, is_joining);
+                        ledger.note_confirmed(&seat, is_joining);
                         (self.seat, self.process) = (Some((seat.clone(), false)), self.process + 1);
                         self.state = if is_joining { State::Stopped } else { State::Running(seat) };
                     }

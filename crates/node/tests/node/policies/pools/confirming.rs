@@ -28,6 +28,10 @@ fn a_gateway_with_a_full_disk_confirms_no_seat_but_keeps_its_members_and_another
     fleet.network.restart(4);
     fleet.network.run_for(Span::secs(10));
     assert_eq!((fleet.network[5].refusal(), fleet.id(4)), (Some(Refusal::Unsaved), first));
+    // The next try has another key.
+    fleet.network.crash(5);
+    fleet.network.run_for(Span::secs(1));
+    fleet.begin_join(5, "second", &fleet.token(1, IN_AN_HOUR));
     fleet.network[2].disk.is_full = false;
     fleet.until_attached(5);
     fleet.until_traffic_flows(5, FAR);

@@ -147,3 +147,30 @@ fn a_name_stays_taken_for_the_gateway_of_another_pool_that_has_restarted() {
     fleet.network.restart(FAR);
     assert_eq!(fleet.try_join(5, "server4", &fleet.token_of(1, 2, IN_AN_HOUR)), Err(Refusal::Name));
 }
+
+#[test]
+fn servers_that_keep_joining_at_many_sites_hold_each_other_up_nowhere_and_share_no_name() {
+    const SITES: usize = 12;
+    let mut fleet = Fleet::on_hosts(2 * SITES, SITES, &Vec::from_iter((2..=SITES).map(|it| (1, it))));
+    for site in 1..=SITES {
+        fleet.set(site, &format!("site = 's{site}'"));
+        fleet.inventory +=
+            &format!("[[site]]\nname = 's{site}'\n[[pool]]\nname = 'p{site}'\nsite = 's{site}'\nsize = 15\n");
+    }
+    fleet.start_up(SITES);
+    fleet.network.run_for(Span::secs(3));
+    let (tokens, began) =
+        (Vec::from_iter((0..SITES).map(|it| fleet.token_of(it, 1, IN_AN_HOUR))), fleet.network.now);
+    let servers = SITES + 1..=2 * SITES;
+    for round in 0..15 {
+        for (number, host) in servers.clone().enumerate() {
+            fleet.begin_join(host, &format!("server{round}-{}", number / 2), &tokens[number]);
+        }
+        let is_done = |it: &crate::network::Network, host: usize| {
+            it[host].has_joined() || it[host].refusal() == Some(Refusal::Name)
+        };
+        fleet.network.until("all have an answer", |it| servers.clone().all(|host| is_done(it, host)));
+        assert_eq!(servers.clone().filter(|&it| fleet.network[it].has_joined()).count(), SITES / 2);
+    }
+    assert!(fleet.network.now - began < Span::secs(30));
+}
