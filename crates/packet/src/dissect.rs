@@ -8,6 +8,7 @@ use std::net::IpAddr;
 use neap_core::{FlowKind, Priority};
 
 use crate::fragments::Fragment;
+use crate::icmp;
 use crate::ip::{FiveTuple, IpPacket, IpView, TCP, Transport, UDP, mix};
 
 /// QUIC pads its handshake to this many bytes, and a full datagram has no fewer (RFC 9000, 14).
@@ -58,6 +59,14 @@ pub struct Wrapper {
     pub addresses: [IpAddr; 2],
     /// The destination's. The source port is only a hash of the inner flow.
     pub port: u16,
+}
+
+/// What an ICMP error shows of the packet that it is about.
+pub(crate) struct Quoted {
+    pub headers: FlowHeaders,
+    pub dscp: u8,
+    /// It was a later fragment.
+    pub lacks_ports: bool,
 }
 
 /// The VXLAN or Geneve network that a datagram is for.
@@ -218,9 +227,15 @@ impl<'a> Dissection<'a> {
         self.is_fragment
     }
 
-    /// Whether the ports of its flow are in another fragment.
-    pub(crate) fn lacks_ports(&self) -> bool {
-        self.transport.is_later
+    /// The packet that it is an ICMP error about. If the error has a wrapper, that packet had the same one the other way round.
+    pub(crate) fn quoted(&self) -> Option<Quoted> {
+        let quote = Self::of_view(icmp::quote_in(self.inner)?);
+        let turned = |it: Wrapper| Wrapper { addresses: [it.addresses[1], it.addresses[0]], ..it };
+        let headers = match self.headers().wrapper {
+            Some(wrapper) => FlowHeaders { tuple: quote.outer.five_tuple(), wrapper: Some(turned(wrapper)) },
+            None => quote.headers(),
+        };
+        Some(Quoted { headers, dscp: quote.dscp(), lacks_ports: quote.transport.is_later })
     }
 
     #[inline]

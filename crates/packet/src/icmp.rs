@@ -42,11 +42,11 @@ pub(crate) fn is_link_message(packet: &IpPacket<'_>) -> bool {
 /// Whether the packet tells why another was dropped. Any router on that one's way may send it, and nothing answers it.
 pub(crate) fn is_error(packet: &IpPacket<'_>) -> bool {
     let transport = packet.transport();
-    !transport.fragment && begins_error(packet, &transport)
+    !transport.fragment && begins_error(packet.view(), &transport)
 }
 
 #[inline]
-fn begins_error(packet: &IpPacket<'_>, transport: &Transport<'_>) -> bool {
+fn begins_error(packet: IpView<'_>, transport: &Transport<'_>) -> bool {
     let kind = (packet.is_v4(), transport.protocol, transport.bytes.first());
     matches!(kind, (true, ICMP, Some(3 | 11 | 12)) | (false, ICMP_V6, Some(1..=4)))
 }
@@ -54,7 +54,12 @@ fn begins_error(packet: &IpPacket<'_>, transport: &Transport<'_>) -> bool {
 /// The start of the packet that an error is about. A first fragment counts, since the host will act on it.
 #[inline]
 pub(crate) fn quote<'a>(packet: &'a IpPacket<'_>) -> Option<IpView<'a>> {
-    let transport = Some(packet.transport()).filter(|it| begins_error(packet, it))?;
+    quote_in(packet.view())
+}
+
+#[inline]
+pub(crate) fn quote_in(packet: IpView<'_>) -> Option<IpView<'_>> {
+    let transport = Some(packet.into_transport()).filter(|it| begins_error(packet, it))?;
     IpView::starting(transport.bytes.get(ICMP_HEADER..)?)
 }
 

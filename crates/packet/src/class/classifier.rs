@@ -5,7 +5,7 @@ use std::sync::Arc;
 use neap_core::Metered;
 
 use super::registry::{ClassId, Classes, Compiled};
-use crate::dissect::Dissection;
+use crate::dissect::{Dissection, Quoted};
 use crate::tally::Tally;
 use crate::tenant::Tenancy;
 
@@ -58,8 +58,8 @@ impl Classifier {
     }
 
     /// Whether the packet that an ICMP error quotes, which was of this tenant, may never use one.
-    pub fn is_never(&self, quote: &Dissection<'_>, tenancy: Tenancy) -> bool {
-        self.metered(self.compiled.find(&quote.headers(), quote.dscp(), tenancy.key)) == Metered::Never
+    pub fn is_never(&self, quote: &Quoted, tenancy: Tenancy) -> bool {
+        self.metered(self.compiled.find(&quote.headers, quote.dscp, tenancy.key)) == Metered::Never
     }
 
     pub fn has_never(&self) -> bool {

@@ -8,7 +8,7 @@ use super::own_errors;
 use super::regions::Region;
 use super::registry::Tenants;
 use super::rules::{Denial, TenantRules, Verdict};
-use crate::dissect::Dissection;
+use crate::dissect::{Dissection, FlowHeaders};
 use crate::fragments::Fragment;
 use crate::icmp;
 use crate::ip::IpPacket;
@@ -112,8 +112,7 @@ impl Checker {
     }
 
     /// Whose the packet was that an ICMP error quotes. The error itself is of the tenant at that packet's other end.
-    pub fn whose_quote(&self, quote: &Dissection<'_>) -> Tenancy {
-        let headers = quote.headers();
+    pub fn whose_quote(&self, headers: &FlowHeaders) -> Tenancy {
         let verdict = self.rules.between(headers.outer_addresses(), headers.wrapper.map(|it| it.vni));
         self.rules.tenancy(verdict.unwrap_or_else(|denial| Some(denial.tenant())))
     }

@@ -583,12 +583,16 @@ impl Recorder {
     /// has the terms of its datagram's first fragment, or else the strictest that any could have had.
     #[inline(never)]
     fn sure_terms(&self, packet: &IpPacket<'_>, mut own: Terms) -> Terms {
-        let quote = icmp::quote(packet).map(Dissection::of_view);
-        if quote.as_ref().is_some_and(|it| self.classifier.is_never(it, self.checker.whose_quote(it))) {
+        let dissection = Dissection::of(packet);
+        let quote = dissection.quoted();
+        if quote
+            .as_ref()
+            .is_some_and(|it| self.classifier.is_never(it, self.checker.whose_quote(&it.headers)))
+        {
             own.metered = Metered::Never;
         }
-        let quotes_later = quote.is_some_and(|it| it.lacks_ports());
-        let shared = self.traffic.terms_fragments.share_if_sure(Dissection::of(packet).fragments(), own);
+        let quotes_later = quote.is_some_and(|it| it.lacks_ports);
+        let shared = self.traffic.terms_fragments.share_if_sure(dissection.fragments(), own);
         shared.filter(|_| !quotes_later).unwrap_or_else(|| Terms {
             metered: if self.classifier.has_never() { Metered::Never } else { own.metered },
             region: self.checker.region_of_any_vni(&self.traffic.tenants, packet, own.region),

@@ -128,3 +128,25 @@ fn an_error_has_the_class_that_its_quote_had_in_the_senders_tenant() {
         assert!(rules(&mut switch, &error).0);
     }
 }
+
+#[test]
+fn so_has_an_error_inside_vxlan() {
+    let by_vni = Match {
+        vnis: Some(vec![5..=5]),
+        from: Some(vec!["fd00::2/128".parse().unwrap()]),
+        ..Match::default()
+    };
+    let by_port = Match { ports: Some(vec![BACKUP..=BACKUP]), ..Match::default() };
+    let by_wrapper = Match { ports: Some(vec![4789..=4789]), ..by_vni };
+    for entry in [by_port, by_wrapper] {
+        let (traffic, mut switch) = switch_with(&[]);
+        traffic.classes.configure(&[never(entry)]);
+        let [from, to] = HOSTS[0];
+        let [strict, free] = [(5, BACKUP), (6, 5000)].map(|(vni, port)| {
+            let packet = ip([from, to], 0, UDP, &ported([1, port], &[]));
+            let error = ip([to, from], 0, 1, &[&[3, 3, 0, 0, 0, 0, 0, 0], &packet[..]].concat());
+            ip([HOSTS[1][1], HOSTS[1][0]], 0, UDP, &vxlan(4789, vni, &frame(&[], &error)))
+        });
+        assert_eq!([strict, free].map(|it| rules(&mut switch, &it).0), [true, false]);
+    }
+}
