@@ -9,3 +9,5 @@
 **How often.** Four orderly restarts of four, in three runs. With the tunnel cut both ways (the control), or only inward, nothing is lost. A built-in tunnel that is cut one way is harmless, as no handshake ends. One that loses 30 or 50% both ways cost 0.2 and 2.5 s of inbound packets, once each; that was not traced.
 
 **Cause.** The neighbour's greetings arrive, and count as signs of life outside an epoch (`core/src/router/receive.rs:34`). That also wipes the handover's word that the link is dead (`Gate::hear`). The gate then waits `WAIT_FOR_TABLE`, 6 s (`core/src/router/gate.rs:21`, `:102`), for a table that cannot come. Packets wait only `RESTART_WAIT`, 4 s (`plane/src/awaited.rs:10`).
+
+**Test.** `known_issues::a_sole_relays_restart…` in `neap-node` is expected to fail.

@@ -13,3 +13,5 @@ So 350 to 500 flows keep losing packets, which is 6 to 9% of all traffic, for at
 **How often.** Five runs of seven with 2,000 flows, two of the five on crowded cores, and all four runs of an earlier script. The split by phase was there in the passing runs too, but left too few flows to overflow. With 1,000 flows it was one run of two, and with 3,000 none of one. The same load as 100 flows (the control) passed twice. It did not show in one run where the flows began over 30 s, nor in one where a cut moved them (`CUT=1`).
 
 **Cause**, from reading. A slow flow's measured rate depends on the moment of the reading. With one packet it counts as running for only 0.3 s (`packet/src/traffic/rate.rs:132`), and later an overdue packet lowers its rate (`:137`). The ingress moves running flows in order of that rate (`core/src/readings.rs:83`, `core/src/ingress/plan.rs:287`). So each move takes flows of neighbouring phases, and the plan sees only their mean.
+
+**Test.** There is none yet. One try with whole nodes in virtual time, with 1,500 to 2,500 flows, did not show it.

@@ -9,3 +9,5 @@
 **How often.** Four runs of four, two of them on crowded cores.
 
 **Cause.** A flow is bulk only with over 1% of a tunnel (`BULK_SHARE`, `core/src/link/capacity/mod.rs:77`). Among more than 100 equal transfers none is. So the owner counts all of them as firm load (`packet/src/queue/subqueue.rs:56`), and `may_overflow` lets them pay (`core/src/ingress/plan/metered.rs:50`). They are elastic, so both lines stay full and the overflow never ends.
+
+**Test.** `rules::so_do_very_many` in `neap-sim` is expected to fail.

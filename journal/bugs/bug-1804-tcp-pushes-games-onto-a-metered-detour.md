@@ -20,3 +20,5 @@
 At 20 Mbit/s it showed with 40 and 110 BBR connections, and not with 8 or 60. At 40 Mbit/s it did not show with 8 or 40. Version 0.4.1 does it too, in two runs of three.
 
 **Cause**, from reading. The owner counts all traffic as firm until it has passed the flow queue, and a TCP flow until it has sent 8 packets in one census of 0.5 s (`packet/src/queue/subqueue.rs:44` to `:56`, `core/src/link/capacity/load.rs:71` to `:80`). So the slow starts look like a firm overload. The ingress then spares the flows that `is_bulk` (`core/src/ingress/plan.rs:296`), or that may not pay (`plan/metered.rs:50`). Only the games are left to shed, and it moves them although they are 3% of the line and cannot end the overflow.
+
+**Test.** There is none yet.

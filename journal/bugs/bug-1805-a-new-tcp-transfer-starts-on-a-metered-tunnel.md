@@ -9,3 +9,5 @@
 **How often.** Two runs of two. With four UDP flows, so that there is no metered detour (the control), the transfer runs on the free line at 1.5 Mbit/s and no byte is paid for.
 
 **Cause.** New flows are placed by rule and priority, and not by whether they are elastic. For `overflow`, `open_paths` offers every metered detour (`core/src/ingress/route/birth.rs:155`), and that ranks first if a flow of the route's typical rate would overflow the free line. `leave_metered` (`plan/metered.rs`) corrects it only when the hold allows. From reading, each later transfer starts there again while the overflow lasts.
+
+**Test.** There is none yet. One try in the simulator did not show it.

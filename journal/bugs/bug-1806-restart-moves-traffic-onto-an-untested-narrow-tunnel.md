@@ -9,3 +9,5 @@
 **How often.** Three runs of three. Without the limit (the control) nothing is lost.
 
 **Cause**, from reading. A tunnel is tested only at the size of the largest datagram that it has carried (`node/src/peers/links.rs`, `peer.sizing.note(largest)` in `tend`), so an idle one's limit is unknown. The stopping relay's drain moves the traffic there at once.
+
+**Test.** `known_issues::a_relays_restart_loses_no_full_packet…` in `neap-node` is expected to fail.

@@ -9,3 +9,5 @@ Rank 2. **How it showed.** The inventory names no `state_dir`. The three command
 **Promises.** O12 and guide/policy.md ("copy each NAME.toml to its node, and reload").
 
 **Cause.** `policy_keys` brings the default `state_dir` (`crates/config/src/parse.rs:264`), and `changes.rs:72` refuses that change. The bridge in `settings.rs:48` serves only a reload.
+
+**Test.** `default_state::a_fleet_takes_up_a_policy_by_a_reload` is expected to fail. A fix must give a running daemon's state and history a directory.

@@ -30,16 +30,20 @@ fn deploy(world: &World, has_policy: bool) {
     }
 }
 
-/// Both follow a policy, and node 1 is drained and has stopped.
-fn stopped() -> World {
-    let mut world = World::prepared(2, &[(1, 2)], |world| {
+fn running(has_policy: bool) -> World {
+    World::prepared(2, &[(1, 2)], |world| {
         for node in 1..=2 {
             fs::create_dir_all(world.path(node, "lib/neap")).unwrap();
             fs::write(world.path(node, "prelude"), mount(world, node)).unwrap();
         }
         world.neap(1, &format!("keygen --signing {:?}", world.path(0, "key")));
-        deploy(world, true);
-    });
+        deploy(world, has_policy);
+    })
+}
+
+/// Both follow a policy, and node 1 is drained and has stopped.
+fn stopped() -> World {
+    let mut world = running(true);
     world.until("the policy is stored", || world.path(1, "lib/neap/policy-1").exists());
     world.neap(1, "drain --force --wait 0");
     world.stop(1);
@@ -74,6 +78,16 @@ fn a_node_that_dropped_its_policy_under_the_last_release_takes_up_no_old_drain()
     world.start(1);
     world.converge();
     assert!(!world.status(1).unwrap().drained);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a reload cannot bring the default state_dir")]
+fn a_fleet_takes_up_a_policy_by_a_reload() {
+    let _turn = together();
+    let world = running(false);
+    deploy(&world, true);
+    let refusal = world.try_neap(1, "reload").err().unwrap_or_default();
+    assert!(!refusal.contains("state_dir"), "known issue: a reload cannot bring the default state_dir");
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod header;
 mod heirs;
 mod hints;
 mod hubs;
+mod known_issues;
 mod last_resorts;
 mod leaves;
 mod marks;

@@ -135,6 +135,17 @@ fn backups_fill_the_cheap_road_and_keep_off_the_metered_one() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: over a hundred transfers pass for firm load")]
+fn so_do_very_many() {
+    let paid_mbit = |backups| {
+        let flows = Vec::from_iter((0..backups).map(|_| ruled(1000.0, json!({"kind": "bulk"}))));
+        Run::new(40, two_roads(19), json!(flows), json!([])).metered_mbit(10.0..40.0)
+    };
+    assert!(paid_mbit(40) < IDLE_MBIT);
+    assert!(paid_mbit(150) < IDLE_MBIT, "known issue: over a hundred transfers pass for firm load");
+}
+
+#[test]
 fn only_the_excess_spills_and_it_leaves_again_when_the_overload_ends() {
     let flow = |nth| {
         if nth % 3 == 0 { ruled(5.0, json!({})) } else { ruled(5.0, json!({"start_s": 10, "stop_s": 40})) }
