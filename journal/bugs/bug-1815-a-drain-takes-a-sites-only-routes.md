@@ -10,7 +10,7 @@
 
 **What lost.** These were weighed, and not built. Awaiting every network that had sent lately would refuse a drain right after a ping, and nearly every drain of a site with hundreds of sparse prefixes. So traffic must go on during the looks, and only steady networks are awaited one by one. Draining again if the traffic does not come back after the undoing would pass a site whose programs gave up because of the outage.
 
-**Test.** `a_drain_is_undone_if_its_network_falls_silent_and_shows_at_no_other_gateway`, and `but_not_if_its_traffic_had_ended_just_before`. `a_gateways_drain_waits_until_its_network_sends_through_it_no_longer` demanded a pass on silence, and is replaced by `a_gateways_drain_waits_until_its_network_sends_through_another`.
+**Test.** `a_drain_is_undone_if_its_network_falls_silent_and_shows_at_no_other_gateway`, and `a_drain_passes_if_its_networks_traffic_had_ended_just_before`. `a_gateways_drain_waits_until_its_network_sends_through_it_no_longer` demanded a pass on silence, and is replaced by `a_gateways_drain_waits_until_its_network_sends_through_another`.
 
 **Cost.** A drain of a gateway whose site sends takes 5 s longer. The faulty site is dark for 6 s. Traffic that ends just as the drain begins makes it exit with 3.
 

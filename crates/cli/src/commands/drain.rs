@@ -524,9 +524,9 @@ impl<'a> Passage<'a> {
             }
             let mut entering = sites::entering_here(daemon, shared, sites::LOOK).map_err(unwatched)?;
             entering.retain(|prefix| is_network(prefix) || !self.spares_single_addresses);
-            let is_over = if entering.is_empty() { self.sites.have_moved() } else { since_drain > self.wait };
-            if is_over {
-                return Ok(entering);
+            let is_late = since_drain > self.wait;
+            if entering.is_empty() && self.sites.are_settled(is_late) || !entering.is_empty() && is_late {
+                return Ok(&entering | &self.sites.resumed());
             }
             daemon.sleep(sites::LOOK);
         }

@@ -18,20 +18,45 @@ pub const LOOK: Duration = Duration::from_secs(1);
 const LOOKS: u32 = 5;
 /// Traffic that those looks have seen is missed after a pause that is longer than all of them.
 const MISSED_AFTER: Duration = LOOK.saturating_mul(LOOKS + 1);
+/// A daemon remembers a flow for this long after its last packet.
+const REMEMBERED: Duration = Duration::from_micros(neap_packet::FORGET_AFTER.0);
 
 type Networks = BTreeSet<IpNet>;
+
+/// Traffic that was running before the drain, of which some must show at another gateway.
+struct Awaited {
+    networks: Networks,
+    /// Its sources. Other machines of the networks may have been using the other gateway all along.
+    sources: Networks,
+}
 
 /// The traffic that has yet to show at another gateway.
 #[derive(Default)]
 pub struct Sites {
-    /// Of each group, one network must show. A network that sends steadily is a group by itself. One that sends only now
-    /// and then may well pause, so all networks of an IP version are a group too.
-    awaited: BTreeSet<Networks>,
+    /// A network that sends steadily is awaited by itself. One that sends only now and then may well pause, so all networks
+    /// of an IP version are also awaited together.
+    awaited: Vec<Awaited>,
+    /// The networks that had sent shortly before the looks, and not during them. They are done, or they send seldom.
+    paused: Networks,
+    /// Those of them that have sent through this node since the drain.
+    resumed: Networks,
 }
 
-/// The networks whose machines have sent through that node, or else through this one, within that time.
+/// The networks whose machines have sent through that node, or else through this one, within that time. Some of those
+/// machines' addresses are listed too.
 fn entering(daemon: &dyn Daemon, node: Option<u16>, within: Duration) -> Result<Networks, Error> {
     control::ask_node(daemon, node, Errand::Entering { since_ms: within.as_millis() as u32 })
+}
+
+/// The same for the other gateways of these networks. One that does not answer proves nothing.
+fn entering_elsewhere(
+    daemon: &dyn Daemon,
+    shared: &Shared,
+    networks: &Networks,
+    within: Duration,
+) -> Networks {
+    let ask = |&node: &u16| entering(daemon, Some(node), within);
+    control::for_each(daemon, &shared.standbys_of(networks), ask).into_iter().flatten().flatten().collect()
 }
 
 /// The shared networks whose machines have sent through this node within that time, as their router still leads here.
@@ -42,57 +67,90 @@ pub fn entering_here(daemon: &dyn Daemon, shared: &Shared, within: Duration) -> 
     }
 }
 
+/// The single addresses among those `listed` that lie in the network.
+fn sources(listed: &Networks, network: IpNet) -> impl Iterator<Item = IpNet> {
+    let inside = listed.range(network..=network.broadcast().into()).copied();
+    inside.filter(|prefix| prefix.prefix_len() == prefix.max_prefix_len())
+}
+
+impl Awaited {
+    /// A network counts as a whole if one end lists none of its machines, as version 0.5.0 never does.
+    fn shows_in(&self, elsewhere: &Networks) -> bool {
+        let is_unlisted = |&network: &IpNet| {
+            [&self.sources, elsewhere].iter().any(|listed| sources(listed, network).next().is_none())
+        };
+        !self.sources.is_disjoint(elsewhere) || self.networks.intersection(elsewhere).any(is_unlisted)
+    }
+}
+
 impl Sites {
     /// Finds out which networks go on sending through this node. That takes some seconds, unless all are quiet.
     pub fn observe(daemon: &dyn Daemon, shared: &Shared) -> Result<Self, Error> {
-        if entering_here(daemon, shared, MISSED_AFTER)?.is_empty() {
+        let lately = entering_here(daemon, shared, REMEMBERED)?;
+        if lately.is_empty() {
             return Ok(Self::default());
         }
         let look = |_| {
             let began = daemon.now();
             daemon.sleep(LOOK);
-            entering_here(daemon, shared, daemon.now() - began)
+            entering(daemon, None, daemon.now() - began)
         };
-        Ok(Self::from_looks(&(0..LOOKS).map(look).collect::<Result<Vec<_>, _>>()?))
+        let looks = (0..LOOKS).map(look).collect::<Result<Vec<_>, _>>()?;
+        let elsewhere = entering_elsewhere(daemon, shared, shared.prefixes(), LOOK * LOOKS);
+        Ok(Self::from_looks(shared.prefixes(), &lately, &looks, &elsewhere))
     }
 
-    fn from_looks(looks: &[Networks]) -> Self {
+    fn from_looks(shared: &Networks, lately: &Networks, looks: &[Networks], elsewhere: &Networks) -> Self {
         // The last packets of traffic that has just ended fall into the first look.
-        let seen = Networks::from_iter(looks.iter().skip(1).flatten().copied());
+        let listed = Networks::from_iter(looks.iter().skip(1).flatten().copied());
+        let (seen, only_here) = (&listed & shared, &listed - elsewhere);
+        let paused = &(lately | &(&looks[0] & shared)) - &seen;
         let steady = seen.iter().filter(|network| looks.iter().all(|look| look.contains(network)));
         let (ipv4, ipv6) = seen.iter().partition(|network| network.addr().is_ipv4());
         let groups = steady.map(|&network| [network].into()).chain([ipv4, ipv6]);
-        Self { awaited: groups.filter(|group: &Networks| !group.is_empty()).collect() }
+        let awaited = groups.filter(|group: &Networks| !group.is_empty()).map(|networks| Awaited {
+            sources: networks.iter().flat_map(|&network| sources(&only_here, network)).collect(),
+            networks,
+        });
+        Self { awaited: awaited.collect(), paused, resumed: Networks::new() }
     }
 
     /// Goes on awaiting only the networks that are to be kept.
     pub fn retain(&mut self, keep: impl Fn(&IpNet) -> bool) {
-        let groups = std::mem::take(&mut self.awaited).into_iter();
-        let groups = groups.map(|group| Networks::from_iter(group.into_iter().filter(&keep)));
-        self.awaited = groups.filter(|group| !group.is_empty()).collect();
+        self.awaited.iter_mut().for_each(|group| group.networks.retain(&keep));
+        self.awaited.retain(|group| !group.networks.is_empty());
+        self.paused.retain(keep);
     }
 
-    pub fn have_moved(&self) -> bool {
-        self.awaited.is_empty()
+    /// Whether there is no more to wait for. A network that has paused is waited for only until it `is_late`.
+    pub fn are_settled(&self, is_late: bool) -> bool {
+        self.awaited.is_empty() && (self.paused.is_empty() || is_late)
     }
 
-    /// Asks the other gateways what has entered there in the time `since_drain`. Gives the networks that have not, and
-    /// that have fallen silent here too. A gateway that does not answer proves nothing.
+    /// The networks that send seldom, have done so here since the drain, and have not done so at another gateway.
+    pub fn resumed(&self) -> Networks {
+        &self.resumed & &self.paused
+    }
+
+    /// Asks the other gateways what has entered there in the time `since_drain`. Gives the networks whose traffic has not,
+    /// and that have fallen silent here too.
     pub fn find_silent(
         &mut self,
         daemon: &dyn Daemon,
         shared: &Shared,
         since_drain: Duration,
     ) -> Result<Networks, Error> {
-        if self.have_moved() {
+        if self.are_settled(false) {
             return Ok(Networks::new());
         }
-        let gateways = shared.standbys_of(&self.awaited.iter().flatten().copied().collect());
-        let answers = control::for_each(daemon, &gateways, |&node| entering(daemon, Some(node), since_drain));
-        let moved = Networks::from_iter(answers.into_iter().flatten().flatten());
-        self.awaited.retain(|group| group.is_disjoint(&moved));
+        let networks = self.awaited.iter().flat_map(|group| &group.networks).chain(&self.paused).copied();
+        let elsewhere = entering_elsewhere(daemon, shared, &networks.collect(), since_drain);
+        self.awaited.retain(|group| !group.shows_in(&elsewhere));
+        self.paused.retain(|network| !elsewhere.contains(network));
+        self.resumed.extend(entering_here(daemon, shared, since_drain)?);
         let here = entering_here(daemon, shared, MISSED_AFTER)?;
-        Ok(self.awaited.iter().filter(|group| group.is_disjoint(&here)).flatten().copied().collect())
+        let groups = self.awaited.iter().map(|group| &group.networks);
+        Ok(groups.filter(|networks| networks.is_disjoint(&here)).flatten().copied().collect())
     }
 }
 
@@ -102,11 +160,13 @@ mod tests {
 
     #[test]
     fn a_steady_network_must_show_itself_and_of_the_others_one_for_each_ip_version() {
-        let [steady, ended, rare, rarer, ipv6] =
+        let all @ [steady, ended, rare, rarer, ipv6] =
             ["10.1.0.0/24", "10.2.0.0/24", "10.3.0.0/24", "10.4.0.0/24", "fd00::/64"]
                 .map(|text| text.parse::<IpNet>().unwrap());
         let looks = [[steady, ended, rare].into(), [steady, rare, ipv6].into(), [steady, rarer].into()];
-        let groups = [[steady].into(), [steady, rare, rarer].into(), [ipv6].into()];
-        assert_eq!(Sites::from_looks(&looks).awaited, groups.into());
+        let sites = Sites::from_looks(&all.into(), &Networks::new(), &looks, &Networks::new());
+        let groups: [Networks; 3] = [[steady].into(), [steady, rare, rarer].into(), [ipv6].into()];
+        assert!(sites.awaited.iter().map(|group| &group.networks).eq(&groups));
+        assert_eq!(sites.paused, [ended].into());
     }
 }

@@ -17,6 +17,8 @@ use crate::records::flow_ends;
 
 /// So many fit a reply to another node.
 const MOST_HEIRS: usize = 300;
+/// So many addresses fit a reply beside their networks.
+const MOST_SOURCES: usize = 256;
 /// So many of the heaviest prefixes name further nodes, and each up to so many.
 const HEIRS_WITH_OTHERS: usize = 10;
 const MOST_OTHERS: usize = 64;
@@ -163,14 +165,22 @@ impl View<'_> {
         heirs
     }
 
-    /// The networks behind the host whose machines have sent through it within that time. Its own traffic needs no router.
+    /// The networks behind the host whose machines have sent through it within that time, and some of those machines'
+    /// addresses. The host's own traffic needs no router.
     pub fn entering(&self, now: Time, within: Span) -> BTreeSet<IpNet> {
         let prefix_of = longest_match(self.prefixes.directory().prefixes(self.cx.config.id));
         let flows = self.cx.plane.traffic.data_flows_within(now, within);
         let sources = BTreeSet::from_iter(flows.into_iter().map(|(_, [source, _])| source));
         let others = &sources - &self.prefixes.host_addresses().collect();
-        &BTreeSet::from_iter(others.into_iter().filter_map(prefix_of))
-            & &networks_behind(self.cx, self.prefixes.directory())
+        let behind = networks_behind(self.cx, self.prefixes.directory());
+        let senders = others.into_iter().filter_map(|source| Some((prefix_of(source)?, IpNet::from(source))));
+        let senders = senders.filter(|(network, _)| behind.contains(network));
+        // Each network's lowest address goes first, so that a large network crowds no other out.
+        let mut places = BTreeMap::<_, usize>::new();
+        let mut place = |network| *places.entry(network).and_modify(|it| *it += 1).or_default();
+        let mut ranked = Vec::from_iter(senders.map(|(network, source)| (place(network), source)));
+        ranked.sort_unstable();
+        places.into_keys().chain(ranked.iter().take(MOST_SOURCES).map(|&(_, source)| source)).collect()
     }
 
     pub fn replies(&self, now: Time) -> Vec<Replies> {

@@ -662,7 +662,26 @@ fn a_drain_is_undone_if_its_network_falls_silent_and_shows_at_no_other_gateway()
 }
 
 #[test]
-fn but_not_if_its_traffic_had_ended_just_before() {
+fn so_it_is_though_another_machine_of_the_network_has_used_the_other_gateway_all_along() {
+    let (mut network, stream) = site(SITES[0], "table = 78");
+    let other = send_from_site(&mut network, 3);
+    network[other].source = [10, 7, 0, 8].into();
+    let drain = network.spawn_neap(2, "drain");
+    network.until("it is drained", |network| network.status(2).drained);
+    network[stream].next = Time::NEVER;
+    assert!(network.finish(drain).is_err() && !network.status(2).drained);
+}
+
+#[test]
+fn a_drain_fails_while_a_network_that_sends_seldom_does_so_through_it() {
+    let (mut network, stream) = site(SITES[0], "");
+    network[stream].every = Span::secs(8);
+    network.run_for(Span::millis(8300));
+    network.refused(2, "drain", "still sends through this node");
+}
+
+#[test]
+fn a_drain_passes_if_its_networks_traffic_had_ended_just_before() {
     let (mut network, stream) = site(SITES[0], "");
     network[stream].next = Time::NEVER;
     network.neap(2, "drain");
@@ -686,6 +705,26 @@ fn an_anycast_address_that_the_host_has_itself_may_go_on_answering() {
     network[2].attached.push(SITES[1].parse().unwrap());
     network.reload(2);
     network.neap(2, "drain");
+}
+
+#[test]
+#[should_panic(expected = "known issue: it waits for the connections of all addresses")]
+fn an_idle_address_behind_the_host_makes_no_drain_wait_for_the_hosts_own() {
+    let mut network = Network::new(3, &[(1, 2), (1, 3)]);
+    for node in [2, 3] {
+        network.configure(node, "announce = ['10.7.0.9/32']");
+        network.add_address(node, "10.53.0.1");
+    }
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let server = network.server_of(1, "10.53.0.1");
+    network.stream_to(1, server, "10.53.0.1");
+    network.run_for(Span::secs(10));
+    let (has_passed, words) = network
+        .try_neap(server, "drain")
+        .map_or_else(|error| (false, format!("{error:#}")), |words| (true, words));
+    assert!(has_passed || words.contains("packets still come"), "{words}");
+    assert!(has_passed, "known issue: it waits for the connections of all addresses");
 }
 
 /// Has the node announce these prefixes from an `announce_table`, or none if it is to have no table.
