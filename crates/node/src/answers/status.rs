@@ -218,13 +218,17 @@ impl View<'_> {
             let listed = BTreeMap::from_iter(
                 policy.legs(|it| it == self.cx.config.id).map(|it| (it.peer.name, it.to)),
             );
+            let seats = self.cx.roll.iter().flat_map(|it| it.members());
+            let members = BTreeMap::from_iter(seats.map(|it| (it.pass.key, &it.pass.name)));
             for ((_, peer), told) in
                 self.peers.iter().zip(&mut peers).filter(|it| it.1.neighbour_id.is_none())
             {
                 let by_key =
                     || peer.kind.keys().iter().find_map(|it| policy.directory.as_ref()?.node_with_key(it));
+                let member = || peer.kind.keys().iter().find_map(|it| members.get(it).copied());
                 let node = listed.get(&peer.name).copied().or_else(by_key);
-                told.listed_neighbour_name = node.and_then(|it| Some(policy.nodes.get(&it)?.name.clone()));
+                told.listed_neighbour_name =
+                    node.and_then(|it| Some(&policy.nodes.get(&it)?.name)).or_else(member).cloned();
             }
         }
         peers

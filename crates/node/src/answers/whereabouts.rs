@@ -22,10 +22,14 @@ impl View<'_> {
         self.site_called(text).or_else(|| self.listed_site(text)).map_or_else(of_node, Ok)
     }
 
-    /// The site that the directory gives the node of this name or id, which this run need never have heard of.
+    /// The site that the directory gives the node or member of this name or id, which this run need never have heard of.
     fn listed_site(&self, text: &str) -> Option<String> {
         let policy = self.cx.config.policy.as_ref()?;
-        let (id, node) = policy.nodes.iter().find(|(id, it)| it.name == text || text.parse() == Ok(id.0))?;
+        let is_meant = |id: NodeId, name: &str| name == text || text.parse() == Ok(id.0);
+        let Some((id, node)) = policy.nodes.iter().find(|(id, it)| is_meant(**id, &it.name)) else {
+            let seat = self.cx.roll.as_ref()?.members().find(|it| is_meant(it.id, &it.pass.name))?;
+            return Some(policy.pool_of(seat.id)?.site.clone());
+        };
         let site = &policy.directory.as_ref()?.places.get(id)?.site;
         Some(if site.is_empty() { &node.name } else { site }.clone())
     }

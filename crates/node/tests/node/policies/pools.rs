@@ -410,3 +410,16 @@ fn replacements_leave_each_nodes_state_as_it_was() {
     }
     assert!((0..3).all(|node| sizes[1][node] < sizes[0][node] + 100), "{sizes:?}");
 }
+
+#[test]
+fn the_tunnel_to_a_member_that_has_stopped_is_known_to_lead_to_its_pools_site() {
+    let mut fleet = Fleet::pooled(1, "size = 4");
+    fleet.join(4);
+    fleet.network.run_for(Span::secs(5));
+    fleet.network.stop(4);
+    fleet.network.restart(1);
+    fleet.network.run_for(Span::secs(10));
+    fleet.network.neap(1, "drain fra");
+    let drained = fleet.network.peers(1).into_iter().filter(|it| it.drained_here).map(|it| it.interface);
+    assert_eq!(BTreeSet::from_iter(drained), ["node2", "server4"].map(String::from).into());
+}
