@@ -34,6 +34,8 @@ pub struct FleetSum {
     minutes: Option<Range<i64>>,
     ledger: Ledger,
     clocks: Vec<Clock>,
+    /// The nodes' earliest records: each one's id, its first second, and its clock's reading.
+    beginnings: Vec<(u16, i64, u32)>,
     /// The nodes that have been asked.
     names: BTreeMap<u16, String>,
     report: FleetSla,
@@ -44,6 +46,7 @@ impl FleetSum {
     pub fn add_own(&mut self, id: u16, node: &str, share: Share) {
         self.names.insert(id, node.into());
         self.ledger.keep(id, share.began..i64::MAX);
+        self.beginnings.extend(share.beginnings.iter().map(|&(began, reading)| (id, began, reading)));
         self.add(node, share);
     }
 
@@ -79,6 +82,7 @@ impl FleetSum {
 
     /// Counts the nodes as unheard that were in the fleet at a time of which nobody has their records.
     fn name_the_missing(&mut self, minutes: &Range<i64>) {
+        self.beginnings.iter().for_each(|&(id, began, reading)| self.ledger.keep_if_new(id, began, reading));
         for Debt { id, site, seconds } in self.ledger.debts(minutes.start * 60..minutes.end * 60) {
             let place = site.map_or(String::new(), |site| format!(" in {site}"));
             let name = self.names.get(&id).cloned().unwrap_or_else(|| format!("node {id}{place}"));

@@ -16,6 +16,9 @@ pub(super) const SAME_CLOCK_S: i64 = 2;
 /// time until its gateway notices.
 pub(super) const UNCOPIED_S: i64 = 20;
 
+/// A new node has its first tunnel within so many seconds.
+const MET_WITHIN_S: i64 = 60;
+
 /// A node that this one has a tunnel to.
 #[derive(Clone)]
 pub struct Neighbour {
@@ -60,6 +63,8 @@ pub(super) struct Ledger {
     owed: BTreeMap<(String, u16), Spans>,
     /// By id, the times whose records exist, or in which the node is known to have sent nothing.
     kept: BTreeMap<u16, Spans>,
+    /// By id, when a node became a neighbour, and the [reading](super::clocks) of the clock that says so.
+    met: BTreeMap<u16, (i64, u32)>,
 }
 
 /// The first time for which a node's records are missing.
@@ -75,12 +80,32 @@ impl Ledger {
         self.owed.entry(key).or_default().add(neighbour.since.as_second()..until);
     }
 
+    /// Notes a neighbour that is new at `now`, when this node's clock has this `reading`.
+    pub fn meet(&mut self, neighbour: &Neighbour, now: i64, reading: u32) {
+        if now - neighbour.since.as_second() < MET_WITHIN_S {
+            self.met.insert(neighbour.id, (neighbour.since.as_second(), reading));
+        }
+    }
+
+    /// A node's records `began` then by its own clock, which had this `reading`. If that was just before it was met, by
+    /// the clock of the neighbour that met it, it was new and has lost nothing.
+    pub fn keep_if_new(&mut self, id: u16, began: i64, reading: u32) {
+        let Some(&(met, theirs)) = self.met.get(&id) else { return };
+        let ahead_s = i64::from(reading.wrapping_sub(theirs).cast_signed()) / 1_000_000;
+        if (met - MET_WITHIN_S..=met + SAME_CLOCK_S).contains(&began.saturating_sub(ahead_s)) {
+            self.keep(id, met..began);
+        }
+    }
+
     pub fn keep(&mut self, id: u16, seconds: Range<i64>) {
         let widened = seconds.start.saturating_sub(SAME_CLOCK_S)..seconds.end.saturating_add(SAME_CLOCK_S);
         self.kept.entry(id).or_default().add(widened);
     }
 
     pub fn merge(&mut self, other: Self) {
+        for (id, met) in other.met {
+            self.met.entry(id).and_modify(|it| *it = met.min(*it)).or_insert(met);
+        }
         other.owed.into_iter().for_each(|(key, spans)| self.owed.entry(key).or_default().merge(&spans));
         other.kept.into_iter().for_each(|(id, spans)| self.kept.entry(id).or_default().merge(&spans));
     }

@@ -182,18 +182,33 @@ impl Store {
 
     /// The second in which the records begin, or may have begun.
     pub(super) fn first_second(&self, recent: &Recent) -> i64 {
-        // A run's first record has the time of the start for its id. In a later one that lies before its minute.
-        let start =
-            |it: &Record| (it.id.cast_signed() / 1_000_000).clamp(it.minute * 60, it.minute * 60 + 59);
-        let first_in = |bytes: &[u8]| records(bytes).map(|it| start(&it)).min();
-        let stored = self.files.as_ref().and_then(|files| {
-            let Ok(hours) = files.hours() else { return Some(i64::MIN) };
-            let &hour = hours.first()?;
-            Some(first_in(&files::read(&files.minutes(hour)).unwrap_or_default()).unwrap_or(hour * 3600))
-        });
-        let unsaved = recent.unsaved.iter().min_by_key(|it| it.0).and_then(|it| first_in(&it.1));
+        self.first_records(recent).iter().map(|it| it.0).min().unwrap_or(i64::MAX)
+    }
+
+    /// Some records, of which one is the first. Each has the second in which it begins, and its clock's reading.
+    pub(super) fn first_records(&self, recent: &Recent) -> Vec<(i64, Option<u32>)> {
+        let start = |it: &Record| {
+            // A run's first record has the time of the start for its id. In a later one that lies before its minute.
+            let by_id = (it.id.cast_signed() / 1_000_000).clamp(it.minute * 60, it.minute * 60 + 59);
+            // The clock may have been set back since.
+            let end = recent.time.as_second().clamp(by_id, it.minute * 60 + 60);
+            let by_length = Some(end - it.watched_us.cast_signed() / 1_000_000)
+                .filter(|_| end <= recent.time.as_second());
+            (by_length.map_or(by_id, |it| it.min(by_id)).max(it.minute * 60), it.clock)
+        };
         let open = recent.open.values().chain(&recent.closing).map(|it| start(it));
-        open.chain(unsaved).chain(stored).min().unwrap_or(i64::MAX)
+        let unsaved = recent.unsaved.iter().min_by_key(|it| it.0).into_iter().flat_map(|it| records(&it.1));
+        let mut all = Vec::from_iter(open.chain(unsaved.map(|it| start(&it))));
+        match self.files.as_ref().map(|files| (files, files.hours().map(|it| it.first().copied()))) {
+            Some((_, Err(_))) => all.push((i64::MIN, None)),
+            Some((files, Ok(Some(hour)))) => {
+                let (bytes, before) = (files::read(&files.minutes(hour)).unwrap_or_default(), all.len());
+                all.extend(records(&bytes).map(|it| start(&it)));
+                all.extend((all.len() == before).then_some((hour * 3600, None)));
+            }
+            _ => {}
+        }
+        all
     }
 
     /// Also gives the last reading of the clock, if the minutes are no whole hour.

@@ -102,6 +102,7 @@ impl Recent {
         for neighbour in &update.neighbours {
             let excused = if neighbour.is_member { UNCOPIED_S } else { 0 };
             present.totals.ledger.owe(neighbour, update.time.as_second() - excused);
+            update.clock.inspect(|&it| present.totals.ledger.meet(neighbour, update.time.as_second(), it));
         }
         for (time, site, class, figures) in &update.figures {
             let Record { minute, totals, .. } = self.record(minute_of(*time));

@@ -21,6 +21,7 @@ use super::totals::{MOST_ROWS, Only, Totals};
 
 /// The answers to so many questions are kept while they are being fetched.
 const MOST_KEPT: usize = 4;
+const MOST_BEGINNINGS: usize = 8;
 /// So much fits a reply in Base64, beside its other fields.
 const LARGEST_PART: usize = MAX_REPLY * 2 / 3;
 
@@ -35,6 +36,8 @@ pub struct Share {
     pub(super) minutes: Range<i64>,
     /// The second in which the records begin.
     pub(super) began: i64,
+    /// The start and the clock's reading of the earliest few. If the clock was set back, the first to be made is not the earliest.
+    pub(super) beginnings: Vec<(i64, u32)>,
     pub(super) awaited_since: Option<Timestamp>,
     pub(super) ledger: Ledger,
     pub(super) clock: Edges,
@@ -53,8 +56,9 @@ impl Share {
         let ((mark, has_copies, site, minutes, first_recorded, awaited_since), rest) =
             postcard::take_from_bytes::<(_, _, _, _, i64, _)>(bytes).ok()?;
         let (Record { mut totals, .. }, rest) = record::parse(rest)?;
-        let (began, clock, clock_off_s, frames): (_, _, _, Vec<(String, Vec<u8>)>) = match rest {
-            [] => (first_recorded.saturating_mul(60), [None; 2], 0, Vec::new()),
+        let ((began, beginnings), clock, clock_off_s, frames): (_, _, _, Vec<(String, Vec<u8>)>) = match rest
+        {
+            [] => ((first_recorded.saturating_mul(60), Vec::new()), [None; 2], 0, Vec::new()),
             _ => postcard::from_bytes(rest).ok()?,
         };
         let ledger = std::mem::take(&mut totals.ledger);
@@ -63,12 +67,33 @@ impl Share {
             true => [(site, totals)].into(),
             false => frames.into_iter().map(of_site).collect::<Option<_>>()?,
         };
-        Some(Self { mark, has_copies, by_site, minutes, began, awaited_since, ledger, clock, clock_off_s })
+        Some(Self {
+            mark,
+            has_copies,
+            by_site,
+            minutes,
+            began,
+            beginnings,
+            awaited_since,
+            ledger,
+            clock,
+            clock_off_s,
+        })
     }
 
     pub(super) fn pack(self) -> Vec<u8> {
-        let Self { mark, has_copies, by_site, minutes, began, awaited_since, ledger, clock, clock_off_s } =
-            self;
+        let Self {
+            mark,
+            has_copies,
+            by_site,
+            minutes,
+            began,
+            beginnings,
+            awaited_since,
+            ledger,
+            clock,
+            clock_off_s,
+        } = self;
         let site = by_site.keys().next().cloned().unwrap_or_default();
         let several = by_site.iter().filter(|_| by_site.len() > 1);
         let frames = Vec::from_iter(several.map(|(site, totals)| (site.clone(), frame(totals.clone()))));
@@ -76,7 +101,7 @@ impl Share {
         by_site.into_values().for_each(|it| all.add_beside(it));
         let head =
             postcard::to_stdvec(&(mark, has_copies, site, minutes, began.div_euclid(60), awaited_since));
-        let [head, rest] = [head, postcard::to_stdvec(&(began, clock, clock_off_s, frames))]
+        let [head, rest] = [head, postcard::to_stdvec(&((began, beginnings), clock, clock_off_s, frames))]
             .map(|it| it.expect("these are plain fields"));
         [head, frame(all), rest].concat()
     }
@@ -132,8 +157,21 @@ impl Store {
             };
             by_site.entry(from_site).or_default().merge(totals, &Only::default());
         }
-        let began = self.first_second(&recent);
-        Ok(Share { has_copies, by_site, minutes, began, awaited_since, ledger, clock, ..Share::default() })
+        let mut first = self.first_records(&recent);
+        first.sort_unstable();
+        let began = first.first().map_or(i64::MAX, |it| it.0);
+        let beginnings = first.iter().filter_map(|it| Some((it.0, it.1?))).take(MOST_BEGINNINGS).collect();
+        Ok(Share {
+            has_copies,
+            by_site,
+            minutes,
+            began,
+            beginnings,
+            awaited_since,
+            ledger,
+            clock,
+            ..Share::default()
+        })
     }
 
     /// The first site that the files name from this minute's hour on. Version 0.5.0 named none.

@@ -204,6 +204,25 @@ fn nor_does_one_that_crashes_in_its_first_minute_before_it_has_had_traffic() {
 }
 
 #[test]
+fn nor_does_one_whose_clock_is_ahead_of_its_neighbours_as_it_first_starts() {
+    for (node, ahead_s, set_after_s) in [(1, 6, 8), (1, 6, 70), (1, 100, 8), (HUB, -6, 70)] {
+        let mut network = Network::new(HUB, &[(1, HUB), (2, HUB), (3, HUB)]);
+        (1..=HUB).for_each(|node| network[node].sla_dir = Some(tempfile::tempdir().unwrap()));
+        network[node].wall_ahead_s = ahead_s;
+        (2..=HUB).for_each(|node| network.start(node));
+        network.run_for(Span::secs(30));
+        network.start(1);
+        network.run_for(Span::secs(set_after_s));
+        network[node].wall_ahead_s = 0;
+        network.run_for(Span::secs(180));
+        let query = Query { since: Some(wall(Time(0))), ..Query::default() };
+        let job = network.spawn(HUB, move |daemon| neap_cli::fleet_sla::gather(daemon, &query, &|_, _| {}));
+        let why_unheard = network.finish(job).unwrap().why_unheard;
+        assert!(why_unheard.is_empty(), "node {node}, {ahead_s} s for {set_after_s} s: {why_unheard:?}");
+    }
+}
+
+#[test]
 fn the_minutes_of_a_wrong_clock_prove_nothing_even_after_it_has_been_set() {
     for seconds in [120, -120, 20, 3600] {
         let mut star = Star::new();
