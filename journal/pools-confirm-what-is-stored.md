@@ -28,6 +28,8 @@ One check of 0.5.0 found 25 bugs in pools. A gateway answered before it had save
 
 `crates/pool/tests/seeded` plays the real roll, desk and applicant, with a model of routes and tunnels. It has crashes at random steps and just after answers, failed writes, pauses, 25% loss, wrong clocks and new policies. Half of the seeds also have partitions and old or empty disks, and there it checks only that every eviction has a cause and that all recover. It was not run against the logic of 0.5.0, whose interface differs.
 
-It found eight faults in this design, all mended. The rarest, at a few seeds in 100,000, was a seat that one gateway confirmed while its issuer had failed to store it.
+It found nine faults in this design, all mended. The rarest, at a few seeds in 100,000, was a seat that one gateway confirmed while its issuer had failed to store it.
 
 Its ledger excuses two things that it also found. A place is held from the admission, and not from a confirmation that comes seconds later. And if a gateway gives a gone member's id to a new server and dies before any other has heard of that, the former holder can get back in by another gateway. One of the two then gets a new id when the gateways meet.
+
+Of the seeds 0 to 40,000, one still fails: in 11626 an id is given out again before its holder's time is up. That has not been explained.

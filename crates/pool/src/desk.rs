@@ -159,10 +159,11 @@ impl Desk {
         let mut showing = Vec::new();
         for (key, mut petition) in open {
             let is_behind = !petition.is_keep() && showing.contains(&petition.request.pass().invitation.pool);
+            // A reading may have brought a seat that another gateway has given, and perhaps confirmed.
+            let lacks_seat = matches!(petition.stage, Stage::Claiming(_))
+                && roll.members().all(|it| it.pass.key != key || it.pass != *petition.request.pass());
             if let Some(stage) = self.step(now, gate, roll, &petition, is_behind) {
-                if let (Stage::Claiming(_), Stage::Saving(Reply::Seated(seat), revision)) =
-                    (&petition.stage, &stage)
-                {
+                if let (true, Stage::Saving(Reply::Seated(seat), revision)) = (lacks_seat, &stage) {
                     self.unstored.insert(seat.id, *revision);
                 }
                 petition.stage = stage;

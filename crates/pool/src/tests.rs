@@ -20,6 +20,10 @@ fn key(number: u8) -> PrivateKey {
 
 /// Gateway 1 gives out the ids 10 to 12, and gateway 2 those from 20 to 1,219.
 fn policy() -> Arc<Policy> {
+    policy_with("")
+}
+
+fn policy_with(line: &str) -> Arc<Policy> {
     let block = |gateway: u8, first, last| {
         format!(
             "{{ gateway = {gateway}, first = {first}, last = {last}, keys = ['{}'] }}",
@@ -27,7 +31,7 @@ fn policy() -> Arc<Policy> {
         )
     };
     let body = format!(
-        "version = 1\nnodes = {{}}\nmay_announce = {{}}\n[[pool]]\nname = 'web'\nsite = 'fra'\nsize = 3\ngone_after_s = 60\n\
+        "version = 1\n{line}\nnodes = {{}}\nmay_announce = {{}}\n[[pool]]\nname = 'web'\nsite = 'fra'\nsize = 3\ngone_after_s = 60\n\
          gateways = [1, 2]\nblocks = [{}, {}]\n",
         block(1, 10, 12),
         block(2, 20, 1219)
@@ -198,7 +202,13 @@ fn nobody_can_use_anothers_seat_or_make_one_for_itself() {
         // Nor does it show that its server joined while the token was valid.
         assert_eq!(ask(&mut roll, LATER, 51, &seek(51, Some(forged))), Reply::Refused(Refusal::CatchingUp));
     }
-    assert_eq!(roll.seat(seat.id), Some(&seat));
+    assert_eq!(Vec::from_iter(roll.members()), [&seat]);
+
+    // A stolen gateway can make a seat in its own block. Once it is revoked, that does not stand in for a token that has expired.
+    let lost = seek(51, Some(self::seat(51, 20, 5, 2)));
+    roll.follow(policy_with(&format!("revoked_keys = ['{}']", key(2).public)));
+    assert_eq!(ask(&mut roll, LATER, 51, &lost), Reply::Refused(Refusal::Expired));
+    assert!(matches!(ask(&mut self::roll(1), LATER, 51, &lost), Reply::Seated(_)));
 }
 
 #[test]
