@@ -39,7 +39,10 @@ impl RunTest {
     pub fn is_due(&mut self, now: Time, meter: &LinkMeter) -> bool {
         let lost = meter.lost.load(Relaxed);
         let has_lost = std::mem::replace(&mut self.lost, lost) != lost;
-        now >= self.next && meter.runs().are_wanted.load(Relaxed) != 0 && (has_lost || self.misses > 0)
+        let are_wanted = meter.runs().are_wanted.load(Relaxed) != 0;
+        // The traffic may have left for its loss, and would come back to the same fault without a verdict.
+        let is_in_doubt = (1..MISSES).contains(&self.misses);
+        now >= self.next && (is_in_doubt || are_wanted && (has_lost || self.misses > 0))
     }
 
     /// Gives a try's probes in order, each with how many of it are to be sent as one run.
@@ -70,5 +73,23 @@ impl RunTest {
         }
         let are_lost = self.misses == MISSES;
         (meter.runs().are_lost.swap(are_lost.into(), Relaxed) != u16::from(are_lost)).then_some(are_lost)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_test_that_has_begun_comes_to_its_verdict_though_the_traffic_has_left() {
+        let (meter, mut test) = (LinkMeter::default(), RunTest::default());
+        meter.lost.store(1, Relaxed);
+        assert!(meter.runs().allow());
+        for number in 1..=MISSES {
+            assert!(test.is_due(Time(0), &meter));
+            test.begin(Time(0), &meter);
+            test.answered(&meter, &[SIZE_ANSWER, number, 0, SINGLE]);
+        }
+        assert!(!test.is_due(Time(0) + EVERY, &meter) && !meter.runs().allow());
     }
 }

@@ -82,15 +82,16 @@ impl World {
         }
     }
 
-    /// Sends so many packets, or for so long if that is more. Gives the first number that is not where it belongs.
-    fn first_gap(&self, packets: u32, seconds: u64) -> Option<(u32, Option<u32>)> {
+    /// Sends so many packets, or for so long if that is more. Gives the first number that is not where it belongs, and the
+    /// place in which it has arrived, if it has.
+    fn first_gap(&self, packets: u32, seconds: u64) -> Option<(u32, Option<usize>)> {
         let mut least = 0;
         let arrived = self.with_flow(&[1292, 1292, 1292, 1292, 100, 100], |sent| {
             sleep(Duration::from_secs(seconds));
             least = self.until_more(sent, packets);
         });
-        let mut places = (0..least).map(|number| (number, arrived.get(number as usize).copied()));
-        places.find(|&(number, there)| there != Some(number))
+        let number = (0..least).find(|&number| arrived.get(number as usize) != Some(&number))?;
+        Some((number, arrived.iter().position(|&it| it == number)))
     }
 }
 
