@@ -1,8 +1,11 @@
 //! Flows that have left a shaper do not move back into it, although trains pass it on its tokens.
 
+use neap_judge::Report;
+use neap_scenario::Scenario;
+use neap_sim::Options;
 use serde_json::{Value, json};
 
-use crate::{flow, run, scenario};
+use crate::{flow, run, run_with, scenario};
 
 /// The seconds' worth of the shaper's rate that are lost. Sixteen flows offer it 144% of that rate, through tunnels to
 /// these `ends`, and each has a free detour.
@@ -42,4 +45,78 @@ fn nor_into_one_that_two_tunnels_share() {
 fn nor_when_the_limit_is_ten_minutes_old() {
     let lost = lost(740, 2500.0, 100, &["y"]);
     assert!(lost < 1.0, "{lost} s");
+}
+
+fn line(a: &str, b: &str, delay_ms: u32, mbit: f64) -> Value {
+    json!({"a": a, "b": b, "delay_ms": delay_ms, "rate_mbit": mbit})
+}
+
+fn shaped(a: &str, b: &str, delay_ms: u32, mbit: f64) -> Value {
+    json!({"a": a, "b": b, "delay_ms": delay_ms, "rate_mbit": mbit, "bucket_ms": 32, "buffer_ms": 80})
+}
+
+/// The same, where all such tunnels end in one downlink.
+fn into_downlink(a: &str, delay_ms: u32, mbit: f64) -> Value {
+    let mut tunnel = shaped(a, "z", delay_ms, mbit);
+    tunnel["uplink"] = json!("downlink");
+    tunnel
+}
+
+/// So many flows to `z`, which begin once the routes have settled and send `mbit` in all.
+fn crowd(from: &str, flows: u32, mbit: f64) -> impl Iterator<Item = Value> {
+    (0..flows).map(move |nth| {
+        json!({"from": from, "to": "z", "rate_mbit": mbit / f64::from(flows), "packet_bytes": 1200,
+            "start_s": 20.0 + 0.5 * f64::from(nth) / f64::from(flows)})
+    })
+}
+
+/// The reports of some draws of a scenario in which every promise must hold.
+fn draws(count: u64, scenario: &Scenario) -> Vec<Report> {
+    (0..count).map(|seed| run_with(scenario, Options { seed: Some(seed), ..Options::default() })).collect()
+}
+
+#[test]
+fn an_excess_does_not_move_into_a_second_shaper() {
+    for mbit in [4.0, 20.0] {
+        let narrow = [shaped("a", "z", 5, mbit), shaped("a", "m", 6, mbit)];
+        let wide = [("m", "z", 6), ("a", "w", 30), ("w", "z", 30)].map(|(a, b, ms)| line(a, b, ms, 1000.0));
+        let tunnels = [&narrow[..], &wide].concat().into();
+        for report in draws(4, &scenario(160, tunnels, crowd("a", 22, 2.75 * mbit).collect(), json!([]))) {
+            assert!(report.lost_gbit * 1e3 < 5.0 * mbit, "{report}");
+        }
+    }
+}
+
+#[test]
+fn a_route_that_loses_nothing_does_not_move_whole_into_a_shaper_that_has_become_shorter() {
+    let tunnels = json!([shaped("a", "z", 90, 4.0), line("a", "w", 20, 1000.0), line("w", "z", 20, 1000.0)]);
+    let events = json!([{"at_s": 40, "do": "set", "a": "a", "b": "z", "delay_ms": 5}]);
+    for report in draws(4, &scenario(180, tunnels, crowd("a", 16, 8.0).collect(), events)) {
+        assert!(report.lost_gbit < 0.001, "{report}");
+    }
+}
+
+#[test]
+fn senders_that_share_a_downlink_do_not_all_return_to_it() {
+    let senders = [("a", 5), ("b", 6), ("c", 7)];
+    let tunnels =
+        senders.iter().flat_map(|&(from, ms)| [into_downlink(from, ms, 8.0), line(from, "w", 10, 1000.0)]);
+    let tunnels = tunnels.chain([line("w", "z", 20, 1000.0)]).collect();
+    let flows = senders.iter().flat_map(|(from, _)| crowd(from, 7, 3.6)).collect();
+    for report in draws(8, &scenario(220, tunnels, flows, json!([]))) {
+        assert!(report.last_minute.loss < 0.002, "{report}");
+    }
+}
+
+/// The short way is too narrow at first. Filler on either way meets the flows of the other in the downlink.
+#[test]
+fn flows_are_not_counted_twice_where_both_of_their_ways_end_in_one_downlink() {
+    for load in [4.5, 6.0, 7.5] {
+        let downlinks = [into_downlink("m", 1, 10.0), into_downlink("w", 1, 10.0)];
+        let tunnels = [&downlinks[..], &[line("a", "m", 5, 2.5), line("a", "w", 20, 1000.0)]].concat().into();
+        let events = json!([{"at_s": 50, "do": "set", "a": "a", "b": "m", "rate_mbit": 1000}]);
+        for report in draws(3, &scenario(220, tunnels, crowd("a", 24, load).collect(), events)) {
+            assert!(report.last_minute.excess_ms.p99 < 10.0, "{report}");
+        }
+    }
 }
