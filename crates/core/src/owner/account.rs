@@ -215,11 +215,6 @@ impl Account {
             .any(|it| it.is_full())
     }
 
-    /// The load once all that has been granted has come.
-    pub fn expected(&self) -> Rate {
-        self.grants.highest(self.firm) + self.bulk
-    }
-
     pub fn has_granted_to_others(&self, ingress: NodeId) -> bool {
         self.grants.ingresses().any(|it| it != ingress)
     }

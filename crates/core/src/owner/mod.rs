@@ -17,7 +17,7 @@
 //! | `ingress/negotiation/offers.rs`, with `ingress/plan.rs` | each ingress finds detours, and offers its flows at their harm |
 //! | `ingress/crowd.rs` | where there are many, an ingress makes one offer for all its lighter routes |
 //! | `owner/auction.rs` | the owner releases the excess, lowest priority and least harm first. `growth.rs` finds whether routes on hold may go |
-//! | `ingress/negotiation/claims.rs`, `ingress/pool.rs`, `owner/relay.rs` | the ingress claims room, and the owners along each detour grant it. `proving.rs` first has it tested |
+//! | `ingress/negotiation/claims.rs`, `ingress/pool.rs`, `owner/relay.rs` | the ingress claims room, and the owners along each detour grant it |
 //! | `ingress/route/` | the ingress moves the flows, and starts its hold |
 //!
 //! `priorities.rs` tells ingresses how much of a tunnel's load their new flows of a higher priority may disregard.
@@ -27,7 +27,6 @@ mod auction;
 mod growth;
 mod ledger;
 mod priorities;
-mod proving;
 mod queues;
 mod relay;
 mod repair;
@@ -77,8 +76,6 @@ pub(crate) struct Owner {
     /// Claims that wait for their link's capacity to be measured, each with the time at which it stops waiting.
     waiting: Vec<(Time, LinkId, Probe)>,
     waiting_bytes: usize,
-    /// Claims that wait on their way home for a proof of their link.
-    held: Vec<(LinkId, Probe)>,
 }
 
 impl Owner {
@@ -88,7 +85,7 @@ impl Owner {
 
     /// Whether [`Self::tick`] must be called at every tick, because a claim is waiting.
     pub fn is_watchful(&self) -> bool {
-        !self.waiting.is_empty() || !self.held.is_empty()
+        !self.waiting.is_empty()
     }
 
     /// Picks the queue that limits the link: one that is full, or else the one with the least room. Also
@@ -157,7 +154,6 @@ impl Owner {
             self.evict(node, queue);
             self.begin_round(node, queue, false);
         }
-        self.release_proved(node);
         self.resume_claims(node);
     }
 

@@ -92,7 +92,7 @@ impl Owner {
             }
             Purpose::Reserve(claim) => {
                 self.watch(node, &hop, &probe);
-                if is_fresh(&claim, probe.hops.len()) || is_at_branches(&probe) {
+                if is_fresh(&claim, &probe) || is_at_branches(&probe) {
                     return self.claim(node, node.now + MEASURED_WITHIN, link, probe);
                 }
             }
@@ -107,7 +107,6 @@ impl Owner {
         if let (Purpose::Reserve(_), Some(&Hop { link, .. })) = (probe.purpose, probe.hops.get(at)) {
             self.amend_grant(node, link, &probe, probe.granted());
             probe.hops[at] = as_told(node, probe.purpose, self.describe(node, link));
-            return self.send_home_proved(node, link, probe);
         } else if let Some(&hop) = probe.hops.get(at).filter(|hop| hop.is_unreported()) {
             let report = brief(self.describe_to(node, hop.link, &probe));
             probe.hops[at] = Hop { window: report.window.max(hop.window), ..report };
@@ -141,13 +140,10 @@ impl Owner {
         };
         probe.purpose = Purpose::Reserve(claim);
         if claim.rate > 0.0 {
-            self.begin_proof(node, link, &claim);
-            if hop.to != probe.dest {
-                return send_on(node, probe, hop);
-            }
+            return send_on(node, probe, hop);
         }
         probe.hops.push(hop);
-        self.send_home_proved(node, link, probe);
+        node.send_home(probe);
     }
 
     /// The same at the last relay, for a claim of several routes. They share out what the tunnels so far have granted.
@@ -165,7 +161,7 @@ impl Owner {
                 Some((0.0, dead.unreported()))
             } else if node.vector.table.unheard.contains(&link) || probe.back.last() == Some(&link) {
                 Some((0.0, dead))
-            } else if is_fresh(&claim, probe.hops.len()) {
+            } else if is_fresh(&claim, &probe) {
                 expect(node, link, &probe, own.rate);
                 self.grant(node, (latest, link), (&probe, &[dest]), own).map(|(own, hop)| (own.rate, hop))
             } else {
@@ -186,7 +182,7 @@ impl Owner {
         node.send_home(probe);
     }
 
-    pub(super) fn amend_grant(&mut self, node: &View<'_>, link: LinkId, probe: &Probe, rate: Rate) {
+    fn amend_grant(&mut self, node: &View<'_>, link: LinkId, probe: &Probe, rate: Rate) {
         for (queue, ..) in queues(node, link) {
             self.accounts.entry(queue).and_modify(|it| it.amend_grant((probe.ingress, probe.ticket), rate));
         }
@@ -338,9 +334,9 @@ fn expect(node: &mut View<'_>, link: LinkId, probe: &Probe, rate: Rate) {
     }
 }
 
-/// Whether the claim wants room on the tunnel at this place of its path.
-pub(super) fn is_fresh(claim: &Claim, at: usize) -> bool {
-    claim.fresh >> at & 1 == 1
+/// Whether the claim wants room on the tunnel that its probe has reached.
+fn is_fresh(claim: &Claim, probe: &Probe) -> bool {
+    claim.fresh >> probe.hops.len() & 1 == 1
 }
 
 /// The destination, the last link and the claim of each route that the probe's `claim` is for, if it is for several.
@@ -380,11 +376,11 @@ fn carries(node: &View<'_>, link: LinkId, ingress: NodeId, dest: NodeId) -> bool
 
 /// To a probe that looks for room, a capacity that is only hearsay is given as a lower bound. Traffic that is being lost
 /// then still tries the link.
-pub(super) fn as_told(node: &View<'_>, purpose: Purpose, hop: Hop) -> Hop {
+fn as_told(node: &View<'_>, purpose: Purpose, hop: Hop) -> Hop {
     let link = node.links.get(hop.link.index()).and_then(Option::as_ref);
     let may_be_more = matches!(purpose, Purpose::Query(_) | Purpose::Reserve(_))
         && !hop.full
-        && link.is_some_and(|it| it.capacity.is_hearsay(node.now));
+        && link.is_some_and(|it| it.capacity.is_hearsay());
     Hop { measured: hop.measured && !may_be_more, ..hop }
 }
 

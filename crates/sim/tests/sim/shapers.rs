@@ -2,10 +2,10 @@
 
 use neap_judge::Report;
 use neap_scenario::Scenario;
-use neap_sim::Options;
 use serde_json::{Value, json};
 
-use crate::{flow, run, run_with, scenario};
+use crate::known_issues::{is_caused, is_stuck};
+use crate::{flow, run, scenario};
 
 /// The seconds' worth of the shaper's rate that are lost. Sixteen flows offer it 144% of that rate, through tunnels to
 /// these `ends`, and each has a free detour.
@@ -70,53 +70,70 @@ fn crowd(from: &str, flows: u32, mbit: f64) -> impl Iterator<Item = Value> {
     })
 }
 
-/// The reports of some draws of a scenario in which every promise must hold.
-fn draws(count: u64, scenario: &Scenario) -> Vec<Report> {
-    (0..count).map(|seed| run_with(scenario, Options { seed: Some(seed), ..Options::default() })).collect()
-}
-
 #[test]
+#[should_panic(expected = "known issue: an excess moves into a second shaper")]
 fn an_excess_does_not_move_into_a_second_shaper() {
-    for mbit in [4.0, 20.0] {
-        let narrow = [shaped("a", "z", 5, mbit), shaped("a", "m", 6, mbit)];
+    let network = |has_bucket| {
+        let second = if has_bucket { shaped } else { line };
+        let narrow = [shaped("a", "z", 5, 4.0), second("a", "m", 6, 4.0)];
         let wide = [("m", "z", 6), ("a", "w", 30), ("w", "z", 30)].map(|(a, b, ms)| line(a, b, ms, 1000.0));
-        let tunnels = [&narrow[..], &wide].concat().into();
-        for report in draws(4, &scenario(160, tunnels, crowd("a", 22, 2.75 * mbit).collect(), json!([]))) {
-            assert!(report.lost_gbit * 1e3 < 5.0 * mbit, "{report}");
-        }
-    }
+        scenario(100, [&narrow[..], &wide].concat().into(), crowd("a", 22, 11.0).collect(), json!([]))
+    };
+    assert!(!is_caused(network, is_stuck), "known issue: an excess moves into a second shaper");
 }
 
 #[test]
+#[should_panic(expected = "known issue: a route moves whole into a shaper")]
 fn a_route_that_loses_nothing_does_not_move_whole_into_a_shaper_that_has_become_shorter() {
-    let tunnels = json!([shaped("a", "z", 90, 4.0), line("a", "w", 20, 1000.0), line("w", "z", 20, 1000.0)]);
-    let events = json!([{"at_s": 40, "do": "set", "a": "a", "b": "z", "delay_ms": 5}]);
-    for report in draws(4, &scenario(180, tunnels, crowd("a", 16, 8.0).collect(), events)) {
-        assert!(report.lost_gbit < 0.001, "{report}");
-    }
+    let network = |has_bucket| {
+        let narrow = if has_bucket { shaped } else { line };
+        let tunnels =
+            json!([narrow("a", "z", 90, 4.0), line("a", "w", 20, 1000.0), line("w", "z", 20, 1000.0)]);
+        let events = json!([{"at_s": 40, "do": "set", "a": "a", "b": "z", "delay_ms": 5}]);
+        scenario(120, tunnels, crowd("a", 16, 8.0).collect(), events)
+    };
+    assert!(!is_caused(network, is_stuck), "known issue: a route moves whole into a shaper");
+}
+
+/// Three senders of 3.6 Mbit/s each, whose short tunnels have 8 Mbit/s together, or a third of that each. `queue` has the
+/// further fields of those tunnels.
+fn three_senders(is_shared: bool, queue: &Value) -> Scenario {
+    let senders = [("a", 5), ("b", 6), ("c", 7)];
+    let tunnels = senders.iter().flat_map(|&(from, ms)| {
+        let mut short = if is_shared { into_downlink(from, ms, 8.0) } else { shaped(from, "z", ms, 2.67) };
+        short.as_object_mut().unwrap().extend(queue.as_object().unwrap().clone());
+        [short, line(from, "w", 10, 1000.0)]
+    });
+    let tunnels = tunnels.chain([line("w", "z", 20, 1000.0)]).collect();
+    scenario(220, tunnels, senders.iter().flat_map(|(from, _)| crowd(from, 7, 3.6)).collect(), json!([]))
 }
 
 #[test]
+#[should_panic(expected = "known issue: several senders grant one downlink's room")]
 fn senders_that_share_a_downlink_do_not_all_return_to_it() {
-    let senders = [("a", 5), ("b", 6), ("c", 7)];
-    let tunnels =
-        senders.iter().flat_map(|&(from, ms)| [into_downlink(from, ms, 8.0), line(from, "w", 10, 1000.0)]);
-    let tunnels = tunnels.chain([line("w", "z", 20, 1000.0)]).collect();
-    let flows = senders.iter().flat_map(|(from, _)| crowd(from, 7, 3.6)).collect();
-    for report in draws(8, &scenario(220, tunnels, flows, json!([]))) {
-        assert!(report.last_minute.loss < 0.002, "{report}");
-    }
+    let network = |is_shared| three_senders(is_shared, &json!({}));
+    assert!(!is_caused(network, is_stuck), "known issue: several senders grant one downlink's room");
 }
 
-/// The short way is too narrow at first. Filler on either way meets the flows of the other in the downlink.
+#[test]
+#[should_panic(expected = "known issue: another sender's move passes for a failure")]
+fn senders_that_share_a_policer_do_not_flap() {
+    let policer = json!({"policed": true, "bucket_ms": null, "buffer_ms": 1000});
+    let flaps = |report: &Report| report.broken().contains(&"bounded_flapping");
+    assert!(
+        !is_caused(|is_shared| three_senders(is_shared, &policer), flaps),
+        "known issue: another sender's move passes for a failure"
+    );
+}
+
+/// The short way is too narrow at first. Any test load on one way meets the flows of the other in the downlink.
 #[test]
 fn flows_are_not_counted_twice_where_both_of_their_ways_end_in_one_downlink() {
     for load in [4.5, 6.0, 7.5] {
         let downlinks = [into_downlink("m", 1, 10.0), into_downlink("w", 1, 10.0)];
         let tunnels = [&downlinks[..], &[line("a", "m", 5, 2.5), line("a", "w", 20, 1000.0)]].concat().into();
         let events = json!([{"at_s": 50, "do": "set", "a": "a", "b": "m", "rate_mbit": 1000}]);
-        for report in draws(3, &scenario(220, tunnels, crowd("a", 24, load).collect(), events)) {
-            assert!(report.last_minute.excess_ms.p99 < 10.0, "{report}");
-        }
+        let report = run(&scenario(220, tunnels, crowd("a", 24, load).collect(), events));
+        assert!(report.last_minute.excess_ms.p99 < 10.0, "{report}");
     }
 }

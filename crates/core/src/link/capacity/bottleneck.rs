@@ -63,8 +63,8 @@ pub(super) enum Source {
     /// The `bandwidth` of the configuration. Like a stored limit it is a *hint*, and paces nothing until traffic
     /// meets it.
     Configuration,
-    /// The state file, which was read then, or a [proof](super::proof) that failed then.
-    Hearsay(Time),
+    /// The state file, which was read then.
+    StateFile(Time),
     /// Traffic last met it `at` this time, in packets of this mean `size`.
     Traffic { at: Time, size: f64 },
 }
@@ -186,10 +186,10 @@ impl Bottleneck {
         })
     }
 
-    /// Whether the limit is *hearsay*: it is from the state file or a proof, and no traffic or train has
+    /// Whether the limit is *hearsay*: it is from the state file, and no traffic or train has
     /// borne it out. It may be a policer's, or the line may have grown.
     pub fn is_hearsay(&self) -> bool {
-        matches!(self.known, Some(Known { source: Source::Hearsay(_), .. }))
+        matches!(self.known, Some(Known { source: Source::StateFile(_), .. }))
             && self.beside_hint().is_some_and(|shown| !shown.exact)
             && !self.is_on_trial()
     }
@@ -340,7 +340,7 @@ impl Bottleneck {
     /// that is `asked`. No filler can load a fast line, so traffic must do that. If the limit still holds, it is then
     /// met by an excess of one step, and not by everyone at once. The operator's word does not age so.
     pub fn creep(&mut self, now: Time, asked: Rate) {
-        let Some(Known { limit, source: Source::Traffic { at, .. } | Source::Hearsay(at), crept, .. }) =
+        let Some(Known { limit, source: Source::Traffic { at, .. } | Source::StateFile(at), crept, .. }) =
             self.known
         else {
             return;

@@ -21,7 +21,7 @@ const RECENT: Span = Span::millis(330);
 /// bursts in a row would end during the trial, and so pass for a policer.
 const OUTLASTS_BURSTS: f64 = 16.0;
 /// A queue must grow for this long to be a sign.
-pub(super) const BRIEF: Span = Span::millis(45);
+const BRIEF: Span = Span::millis(45);
 /// A growing queue is proof of an overload once it is longer than this, which jitter and passing queues
 /// seldom are.
 const LONG_QUEUE: Span = Span::millis(120);

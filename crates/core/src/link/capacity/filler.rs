@@ -1,4 +1,4 @@
-//! Sends *filler*, the dummy packets that bring a link's load up to what a trial, a ramp, a proof or a rehearsal wants.
+//! Sends *filler*, the dummy packets that bring a link's load up to what a trial, a ramp or a rehearsal wants.
 
 use super::Capacity;
 use crate::link::allowance::{Allowances, LEAST_PACKET};
@@ -30,21 +30,17 @@ impl Capacity {
     pub(super) fn buy_filler(&mut self, now: Time, allowances: &mut Allowances, late: bool) {
         let (rehearsed, is_trial) = (self.rehearsed_load(now), self.bottleneck.is_on_trial());
         let wanted = rehearsed.unwrap_or(if self.leads() { self.bottleneck.filled_to() } else { 0.0 });
-        self.filler.rate =
-            self.proof_filler().unwrap_or(wanted - self.load().offered()).clamp(0.0, MOST_FILLER);
-        // A rehearsal or a proof leaves half of the allowance to the measurements that routing waits for.
-        let is_sparing = rehearsed.is_some() || self.is_proving();
-        let spared =
-            (if is_sparing { allowances.sound.most() / 2.0 + self.proof_price() } else { 0.0 }) as usize;
+        self.filler.rate = (wanted - self.load().offered()).clamp(0.0, MOST_FILLER);
         let filler = &mut self.filler;
         let weight = (LEAST_PACKET as f64 / self.bottleneck.sizes.of_filler()).max(1.0);
         let bytes = (weight * filler.rate * TICK.as_secs()) as usize;
+        // A rehearsal leaves half of the allowance to the measurements that routing waits for.
+        let spared = rehearsed.map_or(0, |_| allowances.sound.most() as usize / 2);
         // A trial without filler holds traffic back instead, so a late host still sends what little it may.
         let allowance = if late { &mut allowances.troubled } else { &mut allowances.sound };
         if bytes > 0 && (late && !is_trial || self.passive || !allowance.has(now, bytes + spared)) {
             filler.rate = 0.0;
             self.bottleneck.stop_filler(now);
-            self.proofs.abandon();
             self.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.stop());
         } else if bytes > 0 {
             allowance.spend(now, bytes);
@@ -57,9 +53,7 @@ impl Capacity {
 
     pub(super) fn filler_due(&self) -> Time {
         let Filler { rate, sent_until, paid_until, .. } = self.filler;
-        let is_wanted = self.bottleneck.filled_to() > 0.0
-            || self.rehearsed_load(sent_until).is_some()
-            || self.proof_filler().is_some_and(|it| it > 0.0);
+        let is_wanted = self.bottleneck.filled_to() > 0.0 || self.rehearsed_load(sent_until).is_some();
         if is_wanted && rate > 0.0 && sent_until < paid_until { sent_until + CLUMP } else { Time::NEVER }
     }
 

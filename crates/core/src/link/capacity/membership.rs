@@ -102,21 +102,13 @@ impl Capacity {
         self.bottleneck = self.aside.take().map_or(self.bottleneck, |own| *own);
     }
 
-    pub(super) fn has_own_limit(&self) -> bool {
-        self.membership.map_or(self.bottleneck.limit().is_some(), |_| self.aside.is_some())
-    }
-
-    /// The tunnel's own bottleneck, for a hint to be given to. On an uplink it begins as a copy of that.
-    pub(super) fn own_bottleneck(&mut self) -> &mut Bottleneck {
-        self.fall_in();
-        match self.membership {
-            Some(_) => self.aside.insert(Box::new(self.bottleneck)),
-            None => &mut self.bottleneck,
-        }
-    }
-
     /// Replaces the learned limit with the `bandwidth` of the configuration, or with none.
     pub fn declare(&mut self, now: Time, capacity: Option<Rate>) {
-        self.own_bottleneck().set_hint(now, capacity, Source::Configuration);
+        self.fall_in();
+        let own = match self.membership {
+            Some(_) => self.aside.insert(Box::new(self.bottleneck)),
+            None => &mut self.bottleneck,
+        };
+        own.set_hint(now, capacity, Source::Configuration);
     }
 }

@@ -5,14 +5,13 @@
 //! share it. So may other tunnels of this node, and it is then called an **uplink**. Apart from its
 //! bottleneck, a tunnel may lose packets, change its delay or stall, whatever we send.
 //!
-//! There are four experiments:
+//! There are three experiments:
 //! - A **train** is a burst of dummy packets. It shows the rate of the **line**, and how much of that rate
 //!   other people take.
 //! - A **trial** follows a sign of congestion, and changes the load for a moment. It shows whether the congestion
 //!   is ours, and if so sets a **limit**.
 //! - A **ramp** raises the load past the limit, and either runs into the limit again or refutes it. Where
 //!   there is too little traffic for that, dummy packets called **filler** make up the load.
-//! - A [**proof**](proof) plays granted room as filler before the traffic comes, and takes back what does not pass.
 //!
 //! They give two numbers. The **room** is what grants may promise. A route moves only once a minute, so too
 //! much room costs a minute of loss, and any doubt lowers it. The **pace** is the rate that is let into the
@@ -42,7 +41,6 @@ mod filler;
 mod load;
 mod membership;
 mod pace;
-mod proof;
 mod ramp;
 mod rehearsal;
 mod requested;
@@ -69,7 +67,6 @@ use self::filler::Filler;
 use self::load::{Load, LoadMeter};
 use self::membership::{Membership, Role};
 use self::pace::{Bounds, LAG, Pacer};
-use self::proof::Proofs;
 use self::rehearsal::Rehearsal;
 use self::schedule::Schedule;
 use self::survey::Survey;
@@ -148,7 +145,6 @@ pub(crate) struct Capacity {
     schedule: Schedule,
     survey: Option<Survey>,
     rehearsal: Option<Rehearsal>,
-    proofs: Proofs,
     detector: Detector,
     meter: LoadMeter,
     demand: Demand,
@@ -209,19 +205,18 @@ impl Capacity {
 
     /// Replaces the learned limit with a capacity from the state file, or with none.
     pub fn set_hint(&mut self, now: Time, capacity: Option<Rate>) {
-        self.bottleneck.set_hint(now, capacity, Source::Hearsay(now));
+        self.bottleneck.set_hint(now, capacity, Source::StateFile(now));
     }
 
-    /// Whether the room is bounded by [hearsay](Bottleneck::is_hearsay) or by a failed proof, and not by real traffic.
-    pub fn is_hearsay(&self, now: Time) -> bool {
-        self.bottleneck.is_hearsay() || self.proofs.ceiling(now).is_some()
+    /// See [`Bottleneck::is_hearsay`].
+    pub fn is_hearsay(&self) -> bool {
+        self.bottleneck.is_hearsay()
     }
 
     /// Drops a limit that is hearsay, so that the link is measured at once, like a new one. Returns whether it did.
     pub fn forget_hearsay(&mut self, now: Time) -> bool {
-        let is_hearsay = self.is_hearsay(now);
-        self.proofs.forget_ceiling();
-        if self.bottleneck.is_hearsay() {
+        let is_hearsay = self.is_hearsay();
+        if is_hearsay {
             self.set_hint(now, None);
             self.schedule = Schedule::default();
         }
@@ -263,8 +258,6 @@ impl Capacity {
 
     pub fn usage(&self, now: Time) -> Usage {
         let usage = self.usage_of(now, self.narrower_aside().unwrap_or(&self.bottleneck));
-        let left = usage.left.into_iter().chain(self.proofs.ceiling(now)).reduce(Rate::min);
-        let usage = Usage { left, ..usage };
         // The limit on bulk never makes the link full of other traffic.
         let own_host = self
             .bulk_limit
@@ -300,11 +293,7 @@ impl Capacity {
             line_rate: bottleneck.rate(),
             measured: bottleneck.is_measured(),
             beside_hint: bottleneck.beside_hint(),
-            measuring: self.train.is_some()
-                || self.wants_train(now)
-                || is_early
-                || self.is_proving()
-                || bottleneck.is_adjusting(),
+            measuring: self.train.is_some() || self.wants_train(now) || is_early || bottleneck.is_adjusting(),
             policed: bottleneck.policed_at.is_some_and(|at| now - at < TROUBLED_FOR),
             is_unechoed: false,
             offered: self.meter.load.offered(),
@@ -391,7 +380,6 @@ impl Capacity {
         let shares = self.beside_jam && self.detector.standing().is_some()
             || now < self.jammed_until && !self.is_load_light();
         self.is_congested(now)
-            || self.is_proving()
             || shares
             || self.bottleneck.limit().is_some_and(taken) && self.meter.packets > BUSY
     }
@@ -462,7 +450,6 @@ impl Capacity {
     fn is_hurried(&self, now: Time) -> bool {
         self.is_surging(now)
             || self.rehearsed_load(now).is_some()
-            || self.is_proving()
             || self.leads() && (self.bottleneck.is_adjusting() || now < self.watched_until)
             || self.far_host.is_tested_by(now, self.meter.load.offered())
     }
@@ -490,10 +477,6 @@ impl Capacity {
         }
         self.finish_train(now);
         self.tick_survey(now);
-        self.tick_proof(now);
-        if self.bottleneck.is_being_met(now) || now < self.jammed_until {
-            self.proofs.note_overflow(now);
-        }
         if self.is_hurried(now) && !self.passive && !self.needs_quiet() {
             self.hello_at.get_or_insert(now);
         }
@@ -556,18 +539,11 @@ impl Capacity {
         let Circumstances { rtt, overrun, has_hole, burst } = circumstances;
         (self.rtt, self.heard, self.overrun) = (rtt, now, overrun);
         self.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.observe(now, sample));
-        let whole = sample;
         if !self.bottleneck.is_ramping() && self.bottleneck.filled_to() == 0.0 {
             // A train overfills any shallow buffer, and that is no congestion. So its cars are taken out of
             // the sample.
             self.train.iter_mut().for_each(|train| train.counted = train.counted + sample.filler);
             sample.all = sample.all - sample.filler;
-        }
-        if overrun {
-            self.proofs.abandon();
-        } else if self.is_proving() {
-            self.observe_proof(now, whole);
-            return Diagnosis::Unknown;
         }
         if !self.passive {
             self.far_host.observe(now, sample, overrun);

@@ -33,7 +33,6 @@ impl Capacity {
             && !self.passive
             && self.is_up()
             && self.train.is_none()
-            && !self.is_proving()
             && self.losing_since.is_none()
             && (now >= self.closed_until
                 || self.is_holding_back()
