@@ -12,4 +12,4 @@ That passed the script, which pings. But a TCP connection to a single address st
 
 **Test.** `a_gateways_drain_waits_until_its_network_sends_through_another` has a /32 too. `an_anycast_address_that_the_host_has_itself_may_go_on_answering` is the other side, and `a_drain_fails_while_a_connection_to_an_address_behind_the_host_stays_with_it` has the connections.
 
-**Cost.** A drain without `--connections` fails while a container or server behind the host still has traffic on an old connection to a shared address. A gateway with a forwarded single address that no other node has stays its router's last resort, as with a network. A standby of 0.5.0 does not report single addresses, so such a site's drain is undone until the standby is upgraded.
+**Cost.** A drain without `--connections` fails while a container or server behind the host still has traffic on an old connection to a shared address. A gateway with a forwarded single address that no other node has stays its router's last resort, as with a network.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use neap_api::control::errand::Errand;
+use neap_api::control::errand::{Errand, Replies};
 use neap_api::control::{self, Daemon, Error};
 
 use super::shared::Shared;
@@ -55,8 +55,22 @@ fn entering_elsewhere(
     networks: &Networks,
     within: Duration,
 ) -> Networks {
-    let ask = |&node: &u16| entering(daemon, Some(node), within);
-    control::for_each(daemon, &shared.standbys_of(networks), ask).into_iter().flatten().flatten().collect()
+    let singles = Networks::from_iter(networks.iter().copied().filter(is_single));
+    let ask = |&node: &u16| {
+        let mut listed = entering(daemon, Some(node), within).unwrap_or_default();
+        // Version 0.5.0 leaves single addresses out of that answer, but names them among all that it sends from.
+        if !singles.is_subset(&listed) {
+            let sent: Vec<Replies> =
+                control::ask_node(daemon, Some(node), Errand::Replies).unwrap_or_default();
+            listed.extend(sent.iter().map(|sent| sent.prefix).filter(|prefix| singles.contains(prefix)));
+        }
+        listed
+    };
+    control::for_each(daemon, &shared.standbys_of(networks), ask).into_iter().flatten().collect()
+}
+
+fn is_single(prefix: &IpNet) -> bool {
+    prefix.prefix_len() == prefix.max_prefix_len()
 }
 
 /// The shared networks whose machines have sent through this node within that time, as their router still leads here.
@@ -70,7 +84,7 @@ pub fn entering_here(daemon: &dyn Daemon, shared: &Shared, within: Duration) -> 
 /// The single addresses among those `listed` that lie in the network.
 fn sources(listed: &Networks, network: IpNet) -> impl Iterator<Item = IpNet> {
     let inside = listed.range(network..=network.broadcast().into()).copied();
-    inside.filter(|prefix| prefix.prefix_len() == prefix.max_prefix_len())
+    inside.filter(is_single)
 }
 
 impl Awaited {
