@@ -32,4 +32,8 @@ It found nine faults in this design, all mended. The rarest, at a few seeds in 1
 
 Its ledger excuses two things that it also found. A place is held from the admission, and not from a confirmation that comes seconds later. And if a gateway gives a gone member's id to a new server and dies before any other has heard of that, the former holder can get back in by another gateway. One of the two then gets a new id when the gateways meet.
 
-Of the seeds 0 to 40,000, one still fails: in 11626 an id is given out again before its holder's time is up. That has not been explained.
+Of the seeds 0 to 40,000, one still fails, and is kept as a test that is expected to. In it, a gateway whose writes have failed forgets a seat that has ended, and its clock is set back. So its next seat for that id has a lower generation, and another gateway's stale row displaces it.
+
+## The cost
+
+Beside a dead gateway, a member now starts 3 s later. A hundred joins at once took 9.2 s as a rule and 15.6 s at worst, in one run on four cores of a machine with a load of 240. That says little, and the figure is yet to be measured on an idle machine.

@@ -297,19 +297,30 @@ impl Drop for Seed {
     }
 }
 
+fn play(seed: u64, is_traced: bool) -> World {
+    let (_seed, mut world) = (Seed(seed), World::new(seed));
+    world.trace = is_traced.then(String::new);
+    for _ in 0..120 {
+        world.disturb();
+        (0..world.rng.random_range(0..12)).for_each(|_| world.step());
+    }
+    world.check_recovery();
+    world
+}
+
+#[test]
+#[should_panic(expected = "the id 11 is given twice")]
+fn a_seat_outlasts_a_stale_row_though_its_gateway_has_lost_writes_and_its_clock_is_set_back() {
+    play(11626, false);
+}
+
 #[test]
 fn nothing_confirmed_is_undone_nobody_is_evicted_without_cause_and_all_get_back_in() {
     let seeds = std::env::var("NEAP_SEEDS").unwrap_or("0..400".into());
     let (first, end) = seeds.split_once("..").expect("write the seeds like 0..400");
     let (seeds, mut refusals) = (first.parse::<u64>().unwrap()..end.parse().unwrap(), BTreeSet::new());
     for seed in seeds.clone() {
-        let (_seed, mut world) = (Seed(seed), World::new(seed));
-        world.trace = (seeds.end == seeds.start + 1).then(String::new);
-        for _ in 0..120 {
-            world.disturb();
-            (0..world.rng.random_range(0..12)).for_each(|_| world.step());
-        }
-        world.check_recovery();
+        let world = play(seed, seeds.end == seeds.start + 1);
         refusals.extend(world.servers.iter().filter_map(|it| it.refusal));
     }
     assert!(seeds.count() < 100 || [Refusal::Full, Refusal::Name].iter().all(|it| refusals.contains(it)));
