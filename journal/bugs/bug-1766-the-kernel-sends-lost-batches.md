@@ -10,4 +10,4 @@ Found by a Claude model's check of the forwarding plane of 0.5.0, on real daemon
 
 **Cost.** The daemon relays the batches for such a tunnel, and the single packets that must stay behind them.
 
-**Test.** `the_kernel_sends_no_batches_by_a_tunnel_that_loses_them`.
+**Test.** `a_run_makes_its_tunnels_test_due_and_goes_to_the_daemon_once_runs_are_lost_there`, and seed 12 of the differential test.

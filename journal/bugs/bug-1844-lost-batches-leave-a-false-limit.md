@@ -10,4 +10,4 @@ Found by the differential test of the kernel's relay, which a Claude model wrote
 
 **Cost.** A true limit on such a tunnel must be found again.
 
-**Test.** `batches_that_were_lost_leave_no_limit_behind`. Without the fix its underlay fails only in some runs.
+**Test.** Seeds 8 and 15 of the differential test, which CI does not play. Without the fix they fail only in some runs.

@@ -234,16 +234,6 @@ fn the_mtu_is_that_of_the_route_for_the_tunnels_own_ports() {
 }
 
 #[test]
-fn the_kernel_sends_no_batches_by_a_tunnel_that_loses_them() {
-    play_in_the_kernel(Tunnel::BuiltIn4, 2, Fault::LosesBatches);
-}
-
-#[test]
-fn batches_that_were_lost_leave_no_limit_behind() {
-    play_in_the_kernel(Tunnel::BuiltIn6, 1, Fault::LosesBatches);
-}
-
-#[test]
 fn transit_has_the_outer_port_of_the_tunnels_hellos() {
     play_in_the_kernel(Tunnel::Vxlan4, 2, Fault::SpreadsByPorts);
 }

@@ -246,3 +246,24 @@ fn two_cores_that_relay_from_one_tunnel_at_once_spoil_none_of_its_messages() {
         }
     });
 }
+
+#[test]
+fn a_run_makes_its_tunnels_test_due_and_goes_to_the_daemon_once_runs_are_lost_there() {
+    Kernel::test(|mut kernel, table| {
+        kernel.catch_up();
+        for (from, onto) in [(0, 1), (2, 3)] {
+            let runs = &kernel.state.links[onto].runs;
+            let message = |kernel: &Kernel| match from {
+                0 => ordinary(table, 1, &[0; 40]),
+                _ => kernel.message(&sealed(table, 15, 1, 40)),
+            };
+            for (are_lost, verdict) in [(0, REDIRECT), (1, NEXT), (0, REDIRECT)] {
+                runs.are_lost.store(are_lost, Relaxed);
+                assert!(kernel.relays(from, &message(&kernel)));
+                let run = [(); 2].map(|()| message(&kernel));
+                assert_eq!(kernel.run(from, &frame(from, 0, &run.concat()), run[0].len()).0, verdict);
+                assert_eq!(runs.are_wanted.swap(0, Relaxed), 1);
+            }
+        }
+    });
+}
