@@ -88,6 +88,11 @@ impl Node {
         let mut cx = Context { config, router, routed, roll: None, plane, started: now, wall, log, out };
         let peers = Peers::new(device, saved.peers.clone());
         let mut handover = handover.and_then(Handover::parse);
+        // A member's ranges are there from its join on, so they are no sign of a state that was lost.
+        let ranges = &cx.config.sealed_ranges() | &cx.config.seed_pieces();
+        let is_unexplained =
+            |it: &_| saved.nodes.is_empty() && !(cx.config.is_member() && ranges.contains(it));
+        let unexplained = inherited.keys().copied().filter(is_unexplained).collect();
         let mut node = Self {
             pools: Pools::new(&mut cx, now, std::mem::take(&mut saved.roll)),
             sla: Sla::new(
@@ -95,7 +100,7 @@ impl Node {
                 now,
                 std::mem::take(&mut saved.far_ends),
                 !inherited.is_empty(),
-                inherited.keys().copied().filter(|_| saved.nodes.is_empty()).collect(),
+                unexplained,
                 handover.as_ref(),
             ),
             policies: Policies::new(&mut cx, now, handover.as_ref(), std::mem::take(&mut saved.silent_peers)),

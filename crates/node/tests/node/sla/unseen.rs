@@ -443,3 +443,21 @@ fn short_stalls_of_a_relay_or_the_far_end_are_in_the_p99() {
 fn so_are_those_of_the_sender() {
     assert!(share_of_the_true_p99(1) > 0.9, "known issue: the sender's short stalls are not in the p99");
 }
+
+#[test]
+#[should_panic(expected = "known issue: loss to a network that was withdrawn before its first use")]
+fn traffic_that_begins_to_a_network_that_is_already_withdrawn_is_not_called_lossless() {
+    let (mut network, game) = line_with(|network| network.configure(3, UNANNOUNCED[0]));
+    set_withdrawn(&mut network, true);
+    network.run_for(Span::secs(20));
+    let tried = network.stream_to(1, 3, "10.5.0.1");
+    network.run_for(Span::secs(20));
+    network[tried].next = Time::NEVER;
+    finish(&mut network, game);
+    assert!(network[tried].arrived.is_empty());
+    let sla = ask(&network, "lon");
+    assert!(
+        !sla.lacking.is_empty() || sla.rows.iter().any(|it| it.lost > 0),
+        "known issue: loss to a network that was withdrawn before its first use"
+    );
+}

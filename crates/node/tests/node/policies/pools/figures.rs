@@ -19,12 +19,11 @@ fn fleet() -> Fleet {
     fleet
 }
 
-/// Gives the packets that entered the overlay. A host that has only just joined may have no route for the first.
 fn send_for(fleet: &mut Fleet, span: Span) -> u64 {
     let stream = fleet.stream(MEMBER, FAR);
     fleet.network.run_for(span);
     fleet.network[stream].next = neap_core::Time::NEVER;
-    (fleet.network[stream].sent.len() - fleet.network[stream].errors) as u64
+    fleet.network[stream].sent.len() as u64
 }
 
 /// It is of the time after the nodes' restarts.
@@ -63,6 +62,7 @@ fn copies_that_are_made_up_for_leave_nothing_missing() {
     let mut fleet = fleet();
     let obstacles = [1, 2].map(|it| obstacle(&fleet, it));
     obstacles.iter().for_each(|it| std::fs::write(it, "").unwrap());
+    fleet.network.run_for(Span::secs(1));
     let sent = send_for(&mut fleet, Span::secs(100));
     obstacles.iter().for_each(|it| std::fs::remove_file(it).unwrap());
     fleet.leave(MEMBER);
@@ -94,5 +94,25 @@ fn a_former_member_whose_clock_put_its_figures_before_the_span_is_named() {
     assert!(
         report.rows.is_empty() && report.lacking.values().any(|it| it.contains_key(&Reason::WrongClock)),
         "{report:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a member that is cut off for good owes no records")]
+fn a_member_that_is_cut_off_and_goes_on_sending_is_missed_in_the_next_minute() {
+    let mut fleet = fleet();
+    fleet.network.run_for(Span::secs(1));
+    fleet.stream(MEMBER, FAR);
+    fleet.network.run_for(neap_core::Time(0) + Span::secs(1190) - fleet.network.now);
+    (1..=FAR).for_each(|node| fleet.network.wire(MEMBER, node).drop_if(|_| true));
+    fleet.network.run_for(Span::secs(40));
+    fleet.network.crash(MEMBER);
+    fleet.network.run_for(Span::secs(90));
+    let query = Query { since: Timestamp::from_second(1_800_001_200).ok(), ..Query::default() };
+    let job = fleet.network.spawn(FAR, move |daemon| neap_cli::fleet_sla::gather(daemon, &query, &|_, _| {}));
+    let FleetSla { unheard, lacking, .. } = fleet.network.finish(job).unwrap();
+    assert!(
+        !unheard.is_empty() || !lacking.is_empty(),
+        "known issue: a member that is cut off for good owes no records"
     );
 }
