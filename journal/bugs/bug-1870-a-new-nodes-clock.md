@@ -8,6 +8,8 @@
 
 **Fix.** The ledger has the neighbour's clock reading at the time when they met, and the share has those of the node's earliest records. They give the clocks' difference then. If the records began just before the meeting by one clock, the node was new. A first record whose clock was set back is dated by how long it watched.
 
+That holds only if both times lie in the span. The first version of the fix lacked this, and brought bug 1754 back for a new node, as its script showed.
+
 Excusing any short gap would have been simpler, but would hide a real loss of that length.
 
 **Test.** `nor_does_one_whose_clock_is_ahead_of_its_neighbours_as_it_first_starts`.

@@ -82,7 +82,9 @@ impl FleetSum {
 
     /// Counts the nodes as unheard that were in the fleet at a time of which nobody has their records.
     fn name_the_missing(&mut self, minutes: &Range<i64>) {
-        self.beginnings.iter().for_each(|&(id, began, reading)| self.ledger.keep_if_new(id, began, reading));
+        self.beginnings.iter().for_each(|&(id, began, reading)| {
+            self.ledger.keep_if_new(id, began, reading, minutes.start * 60..minutes.end * 60)
+        });
         for Debt { id, site, seconds } in self.ledger.debts(minutes.start * 60..minutes.end * 60) {
             let place = site.map_or(String::new(), |site| format!(" in {site}"));
             let name = self.names.get(&id).cloned().unwrap_or_else(|| format!("node {id}{place}"));

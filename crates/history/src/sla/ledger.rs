@@ -88,9 +88,11 @@ impl Ledger {
     }
 
     /// A node's records `began` then by its own clock, which had this `reading`. If that was just before it was met, by
-    /// the clock of the neighbour that met it, it was new and has lost nothing.
-    pub fn keep_if_new(&mut self, id: u16, began: i64, reading: u32) {
-        let Some(&(met, theirs)) = self.met.get(&id) else { return };
+    /// the clock of the neighbour that met it, it was new and has lost nothing. Both times must lie in the `span`, or
+    /// its first records would be on the wrong side of an edge at which it has no reading.
+    pub fn keep_if_new(&mut self, id: u16, began: i64, reading: u32, span: Range<i64>) {
+        let is_inside = |it: &&(i64, u32)| span.contains(&it.0) && span.contains(&began);
+        let Some(&(met, theirs)) = self.met.get(&id).filter(is_inside) else { return };
         let ahead_s = i64::from(reading.wrapping_sub(theirs).cast_signed()) / 1_000_000;
         if (met - MET_WITHIN_S..=met + SAME_CLOCK_S).contains(&began.saturating_sub(ahead_s)) {
             self.keep(id, met..began);

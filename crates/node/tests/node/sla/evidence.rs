@@ -219,6 +219,13 @@ fn nor_does_one_whose_clock_is_ahead_of_its_neighbours_as_it_first_starts() {
         let job = network.spawn(HUB, move |daemon| neap_cli::fleet_sla::gather(daemon, &query, &|_, _| {}));
         let why_unheard = network.finish(job).unwrap().why_unheard;
         assert!(why_unheard.is_empty(), "node {node}, {ahead_s} s for {set_after_s} s: {why_unheard:?}");
+        if ahead_s == 100 {
+            let [since, until] = [1020, 1080].map(|it| Some(wall(Time(0) + Span::secs(it))));
+            let query = Query { since, until, ..Query::default() };
+            let job =
+                network.spawn(HUB, move |daemon| neap_cli::fleet_sla::gather(daemon, &query, &|_, _| {}));
+            assert_eq!(network.finish(job).unwrap().unheard, ["node1"]);
+        }
     }
 }
 
