@@ -13,3 +13,5 @@ Three first guesses were wrong. The link's share was taken from its present load
 **Test.** The four tests of `capacity::nested`. The first form of `a_tunnel_keeps_its_limit_when_its_uplink_is_found` failed on the old code, with both tunnels at 7.4 Mbit/s.
 
 **Cost.** If every link of an uplink has met a limit of its own, none measures the uplink. Grants still fit its line's rate, but it has no common pace. If the uplink's other tunnels are too idle to show loss, a policer of the uplink passes for one tunnel's until they carry traffic. A limit that was wrongly given to the uplink stays there until a trial finds another.
+
+**What is left.** Of 160 draws of those tests, one still gave the limit to the uplink. On overloaded cores the cases of this bug and of bug 1782 both failed; [bug 1915](bug-1915-dropped-load-fills-an-uplink.md) is one cause.
