@@ -36,3 +36,4 @@ With `net.ipv6.auto_flowlabels = 3` the kernel labels the daemon's datagrams any
 Lost batches had two named cases as well. That fault keeps handing a flow from the kernel to the daemon and back. With fourteen copies on four cores, 5 plays of 56 had a gap after the verdict: three lost a packet, and two had one out of order. One play failed under less load. The cause was not traced. A test of the program alone replaced the two cases, and the seeds still draw the fault.
 
 Since probes are not fragmented, a line that cannot carry a sealed datagram of 512 bytes whole, such as one with an MTU of 576, counts as having a hole (bug 1878). Letting such probes be fragmented would bring back the program's silent loss there.
+A host with `net.ipv4.ip_no_pmtu_disc` sends its data without DF, so there the probes of IPv4 have none either. With DF they locked an ordinary path at an MTU of 552.

@@ -343,6 +343,15 @@ mod tests {
     }
 
     #[test]
+    fn the_mtu_is_told_for_both_ip_versions() {
+        let socket = Socket::bind(0, Data::Sealed).unwrap();
+        for ip in ["::1", "127.0.0.7"] {
+            let to = mapped(SocketAddr::new(ip.parse().unwrap(), socket.port()));
+            assert!(socket.payload(&Path::to(to, 3)).unwrap() > 60_000);
+        }
+    }
+
+    #[test]
     fn sealed_messages_go_to_the_queue_of_their_link_and_each_queue_refuses_data_by_itself() {
         let socket = Socket::bind(0, Data::Sealed).unwrap();
         socket.refuse(3, Some(0)).unwrap();

@@ -11,13 +11,18 @@ use neap_packet::path::Path;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 
 use super::headers::send_one;
-use super::options::set_option;
+use super::options::{option, set_option};
 
 /// No path carries this much whole.
 static TOO_LARGE: [u8; u16::MAX as usize] = [0; _];
 
 pub(super) fn forbid_fragments(socket: UdpSocket) -> io::Result<UdpSocket> {
-    set_option(socket.as_raw_fd(), libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DO)?;
+    // With `ip_no_pmtu_disc` routers may fragment the data, which the kernel's relay then leaves to the daemon. An ICMP
+    // error about a probe would make such a host take the least MTU that there is.
+    let [usual] = option(socket.as_raw_fd(), libc::IPPROTO_IP, libc::IP_MTU_DISCOVER)?;
+    if usual != libc::IP_PMTUDISC_DONT as u32 {
+        set_option(socket.as_raw_fd(), libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DO)?;
+    }
     if socket.local_addr()?.is_ipv6() {
         set_option(socket.as_raw_fd(), libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_DO)?;
     }
