@@ -77,6 +77,10 @@ fn routes_go_to_the_chosen_table_and_leave_the_one_before() {
     world.configure(1, "table = 1000");
     world.start(1);
     world.converge();
+    // The last run's routes already carry packets, but have the kernel's protocol until the host has heard of their node.
+    world.until("they are shown", || {
+        !world.run(1, "ip route show table 1000; ip -6 route show table 1000").contains("proto kernel")
+    });
     let routes = world.run(1, "ip route show proto 78 table all");
     assert_eq!(
         routes.lines().map(|route| route.contains("table 1000")).collect::<Vec<_>>(),
