@@ -82,8 +82,10 @@ impl Ways {
             } else if !is_default(network) {
                 let is_single = network.prefix_len() == network.max_prefix_len();
                 let is_local = self.local.contains(&network);
-                let is_in_network = live.clone().any(|it| is_wider(it, network))
-                    && (is_local || live.clone().all(|it| is_wider(it, network)));
+                let is_in_network = match is_local {
+                    true => live.clone().any(|it| is_wider(it, network) && it.is_connected()),
+                    false => live.clone().all(|it| is_wider(it, network)),
+                };
                 self.floating.extend((is_single && is_in_network).then_some((network, is_local)));
                 served.extend(live.map(|it| if network.contains(&it.prefix) { it.prefix } else { network }));
             }

@@ -441,6 +441,9 @@ fn a_gateway_goes_on_forwarding_an_anycast_address_that_a_node_elsewhere_has() {
         world.add_uplink(1);
         world.raise_lan(1);
         world.run(2, "ip address add 10.60.1.99/32 dev lo");
+        // A summary by a router is no network of that node's own.
+        world.add_uplink(2);
+        world.run(2, "ip route add 10.32.0.0/11 via 192.0.2.7 dev uplink onlink");
     });
     let announces = || world.status(1).unwrap().prefixes.contains(&"10.60.1.99/32".parse().unwrap());
     world.neap(1, "reload");
