@@ -26,6 +26,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Routing
 
+- [Proving room before a move](proving-room.md)
 - [Rules about paths: metered tunnels and allowed sites in the core](rules-about-paths.md)
 - [Detours chosen at the ingress](detours.md)
 - [Why shedding stalled, and what a change must finish](negotiation.md)
@@ -89,6 +90,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## The fleet
 
+- [Pools: what is confirmed stays true](pools-confirm-what-is-stored.md)
 - [The policy as the fleet's directory](the-directory.md): visits, changes, and revoked keys
 - [Servers that join by a token](pools.md): generations, blocks, and why no disk is trusted
 - [Tunnels that are found](found-tunnels.md): shortest first, taking turns, and Neap's own doing
@@ -112,6 +114,8 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Forwarding
 
+- [The kernel's relay through a surge](kernel-relay-through-a-surge.md)
+- [A tunnel's tests take the way that its data takes](tests-take-the-way-of-the-data.md)
 - [The forwarding threads](forwarding.md)
 - [The roofline of a hop](roofline.md): small packets, bundles and fast paced tunnels
 - [Fewer cores for the same packets](fewer-cores.md)
@@ -132,6 +136,8 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## The host
 
+- [An exit is chosen as a route is (bugs 1717 to 1721)](exits-are-held.md)
+- [A range only adds protection (bugs 1700 to 1712)](ranges-only-add.md)
 - [Keeping the host's own traffic and the overlay's apart](host-safety.md)
 - [Leaks at a gateway, a device that persists, and whose a prefix is](leaks.md)
 - [Which sources a node speaks for](sources.md), and many announcers of one prefix
@@ -153,6 +159,8 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Restarts and operating
 
+- [Why `neap sla` gives too low a p99 on a host that stalls](the-p99-on-a-stalling-host.md)
+- [Who owes records](who-owes-records.md)
 - [A restart that loses nothing](restarts.md)
 - [Changing and questioning a running daemon](operating.md)
 - [The restart gate on a late host (bug 480)](a-late-hosts-gate.md)

@@ -141,6 +141,18 @@ Delaying the tests' own commands found nothing in one run. CI's own failure was 
 
 Two tests of paused processes once failed in the same seconds, as if the processes had been continued. The shell that had started the loop ended just then. Loops in a session of their own did not show it again.
 
+### Beside the fixes to 0.5.0
+
+These failed while the machine had a load of 60 to 200 on 32 cores.
+
+| test | cause | remedy |
+|---|---|---|
+| XDP's share of a flow | [surges](kernel-relay-through-a-surge.md) | mended in the daemon |
+| `routes_go_to_the_chosen_table…` | A restart's routes are now hidden from other routing daemons until their node is heard, and the test counted them by protocol | it waits for that, and then asserts the same |
+| `ends_that_restart_together…` | Each start stood for 1.3 s after its first line, which we take for the routing lock | none |
+| `a_restart_holds_no_packet_for_over_300_ms…` | not traced again; see below | none |
+| `full_packets_cross…`, once in 92 runs, and `a_full_disk_harms_no_routing…`, once | The output was lost | none |
+
 ### The 300 ms of a restart
 At a round trip of 200 ms the limit is 500 ms. `perf` showed where the time goes on a busy machine:
 
