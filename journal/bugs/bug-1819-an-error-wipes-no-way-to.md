@@ -13,3 +13,17 @@
 **Test.** `so_does_one_inside_another_nodes_prefix`. The commit "Let a range only add protection" had already ended the case of the range, so the first test, with a range, passed without this fix. A hub's wider prefix still led the packets back in the same way.
 
 **Cost.** Each packet from the host is checked for being an ICMP error. That was not measured.
+
+## With a range
+
+**Found by** a Claude model's check of gateways and drains on 0.5.0.
+
+**How it showed.** The first lost packet cleared `no way to`, and `NeapUndelivered` never fired.
+
+**Cause.** The range led the gateway's own network into its device, and the daemon's error passed for an answer from that network.
+
+**Fix.** That of [bug 1705](bug-1705-gateway-locked-out.md): a range leaves such a network out.
+
+**Test.** `range_laws::a_range_stops_what_it_must_and_changes_nothing_else` draws such hosts, and checks the route, though not the mark.
+
+**Cost.** None.
