@@ -30,7 +30,7 @@ These were found in 0.5.0, or in its fixes:
 
 | state | bugs |
 |---|---|
-| fixed | [1700](bug-1700-new-node-leaks-ranges.md), [1701](bug-1701-known-network-leaks-at-boot.md), [1702](bug-1702-range-opens-the-seal.md), [1703](bug-1703-protect-drops-a-range.md), [1704](bug-1704-listed-network-leaks-in-a-range.md), [1705](bug-1705-gateway-locked-out.md), [1706](bug-1706-range-hides-routed-subnets.md), [1707](bug-1707-gateway-cut-off-at-boot.md), [1708](bug-1708-corrected-range-stays.md), [1709](bug-1709-check-ignores-the-policy.md), [1710](bug-1710-range-holds-a-gateway.md), [1711](bug-1711-member-inside-a-range.md), [1712](bug-1712-caller-inside-networks.md), [1713](bug-1713-forwarding-standby.md), [1714](bug-1714-fragments-escape-strict-rules.md), [1716](bug-1716-crossed-tunnels-both-metered.md), [1717](bug-1717-client-stays-on-a-dead-exit.md), [1718](bug-1718-drain-of-the-only-sound-exit.md), [1719](bug-1719-exit-check-flips.md), [1720](bug-1720-client-returns-to-a-dark-exit.md), [1721](bug-1721-lossy-target-moves-a-client.md), [1722](bug-1722-apply-skips-members.md), [1724](bug-1724-corrected-endpoint-misses-a-member.md), [1725](bug-1725-starting-member-admits-a-revoked-gateway.md), [1726](bug-1726-pool-gives-out-a-nodes-address.md), [1727](bug-1727-returning-member-takes-a-live-id.md), [1728](bug-1728-removed-pool-comes-back.md), [1729](bug-1729-gateway-confirms-before-it-saves.md), [1730](bug-1730-leave-confirmed-and-not-stored.md), [1731](bug-1731-returning-gateway-revives-the-dead.md), [1732](bug-1732-stale-gateway-takes-ids.md), [1733](bug-1733-new-node-with-a-members-name.md), [1734](bug-1734-revoked-gateway-locks-a-member-out.md), [1735](bug-1735-ghost-of-a-former-holder.md), [1736](bug-1736-gateways-overfill-a-pool.md), [1737](bug-1737-two-pools-admit-one-name.md), [1738](bug-1738-member-named-like-a-tunnel.md), [1739](bug-1739-leave-says-unheard-id-is-free.md), [1740](bug-1740-failed-join-leaves-a-key.md), [1741](bug-1741-join-after-leave-cannot-be-repeated.md), [1742](bug-1742-member-keeps-another-fleets-policy.md), [1743](bug-1743-join-without-ipv6.md), [1744](bug-1744-rotating-dns-hits-a-dead-address.md), [1745](bug-1745-first-policy-over-a-narrow-path.md), [1746](bug-1746-join-trusts-its-own-clock.md), [1747](bug-1747-policy-confirmed-after-a-failed-sync.md), [1748](bug-1748-damaged-policy-ends-a-drain.md), [1749](bug-1749-lost-ids-file-is-not-named.md), [1750](bug-1750-loss-to-a-new-far-end.md), [1751](bug-1751-a-reinstalled-node-hides-its-loss.md), [1752](bug-1752-leave-at-a-full-gateway.md), [1753](bug-1753-a-new-id-loses-the-outage.md), [1754](bug-1754-a-wrong-clock-moves-minutes.md), [1755](bug-1755-a-new-site-moves-past-figures.md), [1756](bug-1756-loss-in-part-of-a-minute.md), [1757](bug-1757-a-sites-drain-skips-a-tunnel.md), [1759](bug-1759-format-1-files-lack-state-dir.md), [1760](bug-1760-no-way-back-with-interfaces.md), [1761](bug-1761-a-rule-resets-anycast-connections.md), [1762](bug-1762-the-only-allowed-relay-restarts.md), [1763](bug-1763-packets-that-catch-up.md), [1764](bug-1764-a-narrowed-interface-tunnel.md), [1765](bug-1765-a-route-balanced-by-ports.md), [1766](bug-1766-the-kernel-sends-lost-batches.md), [1767](bug-1767-a-forgotten-path-mtu.md), [1768](bug-1768-fragments-are-overtaken.md), [1769](bug-1769-transit-takes-another-ecmp-member.md), [1770](bug-1770-the-program-blanks-sound-packets.md), [1771](bug-1771-the-kernel-stays-off-after-a-restart.md), [1772](bug-1772-no-room-for-a-pools-members.md), [1773](bug-1773-xdps-guard-on-a-reused-link.md), [1774](bug-1774-a-shared-block-relays-no-ipv4.md), [1776](bug-1776-transit-bypasses-ipsec.md), [1778](bug-1778-nats-behind-uneven-routes.md), [1779](bug-1779-a-relay-on-a-spare-port.md), [1780](bug-1780-a-private-address-is-given-out.md), [1782](bug-1782-flows-return-to-a-shaper-behind-an-uplink.md), [1786](bug-1786-quic-is-bulk-to-the-queue-only.md), [1787](bug-1787-bulk-that-does-not-slow-down.md), [1788](bug-1788-steady-tcp-swings.md), [1790](bug-1790-a-blink-lifts-the-hold.md), [1791](bug-1791-a-swinging-delay-moves-twice.md), [1792](bug-1792-burst-credits-stay-unused.md), [1793](bug-1793-answers-that-share-a-tunnel.md), [1794](bug-1794-a-busy-node-is-given-up.md), [1799](bug-1799-pairs-leave-the-kernel.md), [1801](bug-1801-an-error-is-classed-in-the-wrong-tenant.md), [1815](bug-1815-a-drain-takes-a-sites-only-routes.md), [1816](bug-1816-a-drain-passes-on-the-last-healthy-node.md), [1817](bug-1817-a-drain-ignores-host-routes.md), [1818](bug-1818-a-table-gateway-that-does-not-forward.md), [1819](bug-1819-an-error-wipes-no-way-to.md), [1821](bug-1821-starting-gateway-offers-routes.md), [1822](bug-1822-gateway-offers-its-lost-network.md), [1823](bug-1823-unplugged-gateway-draws-its-site.md), [1830](bug-1830-a-lost-line-loses-the-state.md), [1831](bug-1831-guard-misses-the-default-state.md), [1832](bug-1832-a-power-cut-undoes-a-reload.md), [1833](bug-1833-a-recovered-policy-renumbers-nodes.md), [1835](bug-1835-a-power-cut-takes-a-finished-minute.md), [1836](bug-1836-a-member-is-counted-twice.md), [1837](bug-1837-guard-on-a-server-that-has-left.md), [1839](bug-1839-a-copy-skips-a-minute.md), [1840](bug-1840-only-gateway-cannot-be-revoked.md), [1841](bug-1841-reload-passes-on-a-full-disk.md), [1842](bug-1842-joined-file-loses-its-mode.md), [1844](bug-1844-lost-batches-leave-a-false-limit.md), [1846](bug-1846-a-metered-tunnel-pins-others-to-a-lan.md), [1847](bug-1847-summary-voids-a-range.md), [1848](bug-1848-gateway-yields-to-any-holder.md), [1849](bug-1849-an-error-inside-vxlan-escapes-never.md), [1850](bug-1850-a-restart-forgets-the-wired-line.md), [1851](bug-1851-a-redial-makes-another-line.md), [1852](bug-1852-target-down-for-all-moves-a-client.md), [1853](bug-1853-standby-in-the-masters-restart.md), [1860](bug-1860-joins-at-many-sites-jam.md), [1861](bug-1861-refused-join-locks-its-name.md), [1862](bug-1862-an-upgrade-finds-a-dropped-policy.md), [1863](bug-1863-upgraded-gateways-have-no-id.md), [1864](bug-1864-busy-pools-confirm-a-name-twice.md), [1865](bug-1865-new-member-inherits-a-drain.md), [1866](bug-1866-a-drain-passes-a-site-that-sends-seldom.md), [1867](bug-1867-a-drain-is-undone-beside-an-older-gateway.md), [1869](bug-1869-a-stopped-members-tunnel.md), [1870](bug-1870-a-new-nodes-clock.md), [1871](bug-1871-one-machine-hides-a-cut-off-site.md), [1872](bug-1872-a-new-members-first-hour.md), [1879](bug-1879-the-test-of-batches-stops-early.md), [1926](bug-1926-gateway-yields-to-a-drained-holder-with-a-summary-route.md) |
+| fixed | [1700](bug-1700-new-node-leaks-ranges.md), [1701](bug-1701-known-network-leaks-at-boot.md), [1702](bug-1702-range-opens-the-seal.md), [1703](bug-1703-protect-drops-a-range.md), [1704](bug-1704-listed-network-leaks-in-a-range.md), [1705](bug-1705-gateway-locked-out.md), [1706](bug-1706-range-hides-routed-subnets.md), [1707](bug-1707-gateway-cut-off-at-boot.md), [1708](bug-1708-corrected-range-stays.md), [1709](bug-1709-check-ignores-the-policy.md), [1710](bug-1710-range-holds-a-gateway.md), [1711](bug-1711-member-inside-a-range.md), [1712](bug-1712-caller-inside-networks.md), [1713](bug-1713-forwarding-standby.md), [1714](bug-1714-fragments-escape-strict-rules.md), [1716](bug-1716-crossed-tunnels-both-metered.md), [1717](bug-1717-client-stays-on-a-dead-exit.md), [1718](bug-1718-drain-of-the-only-sound-exit.md), [1719](bug-1719-exit-check-flips.md), [1720](bug-1720-client-returns-to-a-dark-exit.md), [1721](bug-1721-lossy-target-moves-a-client.md), [1722](bug-1722-apply-skips-members.md), [1724](bug-1724-corrected-endpoint-misses-a-member.md), [1725](bug-1725-starting-member-admits-a-revoked-gateway.md), [1726](bug-1726-pool-gives-out-a-nodes-address.md), [1727](bug-1727-returning-member-takes-a-live-id.md), [1728](bug-1728-removed-pool-comes-back.md), [1729](bug-1729-gateway-confirms-before-it-saves.md), [1730](bug-1730-leave-confirmed-and-not-stored.md), [1731](bug-1731-returning-gateway-revives-the-dead.md), [1732](bug-1732-stale-gateway-takes-ids.md), [1733](bug-1733-new-node-with-a-members-name.md), [1734](bug-1734-revoked-gateway-locks-a-member-out.md), [1735](bug-1735-ghost-of-a-former-holder.md), [1736](bug-1736-gateways-overfill-a-pool.md), [1737](bug-1737-two-pools-admit-one-name.md), [1738](bug-1738-member-named-like-a-tunnel.md), [1739](bug-1739-leave-says-unheard-id-is-free.md), [1740](bug-1740-failed-join-leaves-a-key.md), [1741](bug-1741-join-after-leave-cannot-be-repeated.md), [1742](bug-1742-member-keeps-another-fleets-policy.md), [1743](bug-1743-join-without-ipv6.md), [1744](bug-1744-rotating-dns-hits-a-dead-address.md), [1745](bug-1745-first-policy-over-a-narrow-path.md), [1746](bug-1746-join-trusts-its-own-clock.md), [1747](bug-1747-policy-confirmed-after-a-failed-sync.md), [1748](bug-1748-damaged-policy-ends-a-drain.md), [1749](bug-1749-lost-ids-file-is-not-named.md), [1750](bug-1750-loss-to-a-new-far-end.md), [1751](bug-1751-a-reinstalled-node-hides-its-loss.md), [1752](bug-1752-leave-at-a-full-gateway.md), [1753](bug-1753-a-new-id-loses-the-outage.md), [1754](bug-1754-a-wrong-clock-moves-minutes.md), [1755](bug-1755-a-new-site-moves-past-figures.md), [1756](bug-1756-loss-in-part-of-a-minute.md), [1757](bug-1757-a-sites-drain-skips-a-tunnel.md), [1759](bug-1759-format-1-files-lack-state-dir.md), [1760](bug-1760-no-way-back-with-interfaces.md), [1761](bug-1761-a-rule-resets-anycast-connections.md), [1762](bug-1762-the-only-allowed-relay-restarts.md), [1763](bug-1763-packets-that-catch-up.md), [1764](bug-1764-a-narrowed-interface-tunnel.md), [1765](bug-1765-a-route-balanced-by-ports.md), [1766](bug-1766-the-kernel-sends-lost-batches.md), [1767](bug-1767-a-forgotten-path-mtu.md), [1768](bug-1768-fragments-are-overtaken.md), [1769](bug-1769-transit-takes-another-ecmp-member.md), [1770](bug-1770-the-program-blanks-sound-packets.md), [1771](bug-1771-the-kernel-stays-off-after-a-restart.md), [1772](bug-1772-no-room-for-a-pools-members.md), [1773](bug-1773-xdps-guard-on-a-reused-link.md), [1774](bug-1774-a-shared-block-relays-no-ipv4.md), [1776](bug-1776-transit-bypasses-ipsec.md), [1778](bug-1778-nats-behind-uneven-routes.md), [1779](bug-1779-a-relay-on-a-spare-port.md), [1780](bug-1780-a-private-address-is-given-out.md), [1782](bug-1782-flows-return-to-a-shaper-behind-an-uplink.md), [1786](bug-1786-quic-is-bulk-to-the-queue-only.md), [1787](bug-1787-bulk-that-does-not-slow-down.md), [1788](bug-1788-steady-tcp-swings.md), [1790](bug-1790-a-blink-lifts-the-hold.md), [1791](bug-1791-a-swinging-delay-moves-twice.md), [1792](bug-1792-burst-credits-stay-unused.md), [1793](bug-1793-answers-that-share-a-tunnel.md), [1794](bug-1794-a-busy-node-is-given-up.md), [1799](bug-1799-pairs-leave-the-kernel.md), [1801](bug-1801-an-error-is-classed-in-the-wrong-tenant.md), [1815](bug-1815-a-drain-takes-a-sites-only-routes.md), [1816](bug-1816-a-drain-passes-on-the-last-healthy-node.md), [1817](bug-1817-a-drain-ignores-host-routes.md), [1818](bug-1818-a-table-gateway-that-does-not-forward.md), [1819](bug-1819-an-error-wipes-no-way-to.md), [1821](bug-1821-starting-gateway-offers-routes.md), [1822](bug-1822-gateway-offers-its-lost-network.md), [1823](bug-1823-unplugged-gateway-draws-its-site.md), [1830](bug-1830-a-lost-line-loses-the-state.md), [1831](bug-1831-guard-misses-the-default-state.md), [1832](bug-1832-a-power-cut-undoes-a-reload.md), [1833](bug-1833-a-recovered-policy-renumbers-nodes.md), [1835](bug-1835-a-power-cut-takes-a-finished-minute.md), [1836](bug-1836-a-member-is-counted-twice.md), [1837](bug-1837-guard-on-a-server-that-has-left.md), [1839](bug-1839-a-copy-skips-a-minute.md), [1840](bug-1840-only-gateway-cannot-be-revoked.md), [1841](bug-1841-reload-passes-on-a-full-disk.md), [1842](bug-1842-joined-file-loses-its-mode.md), [1844](bug-1844-lost-batches-leave-a-false-limit.md), [1846](bug-1846-a-metered-tunnel-pins-others-to-a-lan.md), [1847](bug-1847-summary-voids-a-range.md), [1848](bug-1848-gateway-yields-to-any-holder.md), [1849](bug-1849-an-error-inside-vxlan-escapes-never.md), [1850](bug-1850-a-restart-forgets-the-wired-line.md), [1851](bug-1851-a-redial-makes-another-line.md), [1852](bug-1852-target-down-for-all-moves-a-client.md), [1853](bug-1853-standby-in-the-masters-restart.md), [1860](bug-1860-joins-at-many-sites-jam.md), [1861](bug-1861-refused-join-locks-its-name.md), [1862](bug-1862-an-upgrade-finds-a-dropped-policy.md), [1863](bug-1863-upgraded-gateways-have-no-id.md), [1864](bug-1864-busy-pools-confirm-a-name-twice.md), [1865](bug-1865-new-member-inherits-a-drain.md), [1866](bug-1866-a-drain-passes-a-site-that-sends-seldom.md), [1867](bug-1867-a-drain-is-undone-beside-an-older-gateway.md), [1869](bug-1869-a-stopped-members-tunnel.md), [1870](bug-1870-a-new-nodes-clock.md), [1871](bug-1871-one-machine-hides-a-cut-off-site.md), [1872](bug-1872-a-new-members-first-hour.md), [1879](bug-1879-the-test-of-batches-stops-early.md), [1932](bug-1932-a-first-packet-waits-for-the-compiler.md), [1926](bug-1926-gateway-yields-to-a-drained-holder-with-a-summary-route.md) |
 | partly fixed | [1715](bug-1715-a-wired-tunnel-on-the-mobile-line.md), [1723](bug-1723-member-locked-out-by-a-rekey.md), [1775](bug-1775-a-hardened-sysctl-is-called-nat.md), [1777](bug-1777-the-units-limits.md), [1781](bug-1781-uplink-forgets-a-policer.md), [1820](bug-1820-cut-off-gateway-draws-its-site.md), [1878](bug-1878-unfragmented-probes-condemn-a-working-tunnel.md) |
 | tried and failed | [1783](bug-1783-senders-return-to-one-downlink.md), [1784](bug-1784-an-excess-moves-into-a-second-shaper.md), [1785](bug-1785-a-route-moves-whole-into-a-shaper.md) |
 | open | [1758](bug-1758-an-alert-for-answered-traffic.md), [1800](bug-1800-restart-of-sole-relay-waits-for-a-one-way-tunnel.md), [1802](bug-1802-slow-periodic-flows-are-split-by-phase.md), [1803](bug-1803-many-tcp-transfers-overflow-onto-a-metered-tunnel.md), [1804](bug-1804-tcp-pushes-games-onto-a-metered-detour.md), [1805](bug-1805-a-new-tcp-transfer-starts-on-a-metered-tunnel.md), [1806](bug-1806-restart-moves-traffic-onto-an-untested-narrow-tunnel.md), [1834](bug-1834-taking-up-a-policy-is-refused.md), [1838](bug-1838-unapplied-policy-spreads-from-a-new-disk.md), [1868](bug-1868-a-plain-drain-waits-for-the-hosts-own-anycast.md), [1873](bug-1873-a-network-withdrawn-before-its-use.md), [1874](bug-1874-a-member-that-is-cut-off-for-good.md), [1875](bug-1875-a-former-member-stays-unheard.md), [1888](bug-1888-a-transfer-on-the-uplink-wipes-a-tunnels-policer.md), [1915](bug-1915-dropped-load-fills-an-uplink.md), [1925](bug-1925-modem-dialled-on-demand-carries-never-traffic.md), [1927](bug-1927-metered-tunnel-kills-tunnels-on-an-uneven-route.md), [1928](bug-1928-metered-tunnel-on-the-only-uplink-locks-peers-out.md), [1929](bug-1929-drained-gateway-draws-its-site-when-plugged-in.md), [1930](bug-1930-second-upgrade-finds-a-dropped-policy.md), [1931](bug-1931-frozen-gateway-still-draws-its-site.md) |

@@ -2,7 +2,7 @@
 //! and `sendmmsg` with GSO. No call blocks or allocates.
 //!
 //! The kernel charges a datagram to its socket until it has left the interface's queue. So each tunnel sends its data
-//! through an outlet: a further socket on the same port, which receives nothing. One that is backed up then fills only
+//! through an outlet: a further socket on the same port, which nobody reads. One that is backed up then fills only
 //! its own buffer, and never that of control packets. `journal/real-networks.md` compares this module with quinn-udp.
 //!
 //! What arrives is dealt by tunnel among a few *receive queues*, which are sockets on that port too. So threads read
@@ -106,11 +106,17 @@ fn join(socket: socket2::Socket, address: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
+/// A tunnel's first packet waits for this, so it has no filter. The kernel compiles each under one lock for the whole
+/// machine, which another program's loading can hold for seconds.
 fn open_outlet(address: SocketAddr, data: Data) -> io::Result<UdpSocket> {
-    let socket = open(address, data)?;
-    // Broadcasts come to every socket on the port.
-    socket.attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?;
-    join(socket, address)
+    join(open(address, data)?, address)
+}
+
+/// Broadcasts come to every socket on the port. In an outlet they would take the room of the kernel's own reports.
+fn discard_broadcasts(outlet: &UdpSocket) {
+    /// More than the buffer holds, so that a flood cannot keep the caller here.
+    const MOST: usize = 1024;
+    _ = (0..MOST).try_for_each(|_| outlet.recv(&mut []).map(drop));
 }
 
 fn open_queue(address: SocketAddr, data: Data) -> io::Result<socket2::Socket> {
@@ -256,6 +262,7 @@ impl Socket {
             if std::ptr::eq(outlet, &self.queues[0]) {
                 Ok(None)
             } else {
+                discard_broadcasts(outlet);
                 sample::send(outlet, datagram, path)
             }
         })
@@ -340,6 +347,19 @@ mod tests {
             socket.refuse(loopback, None).unwrap();
             assert_eq!(echo(&socket, loopback, ip, &runs), [&[0x80, 1][..], &[0x80, 2], &[0x80], &[0, 3]]);
         }
+    }
+
+    #[test]
+    fn an_outlet_has_no_filter_and_broadcasts_do_not_silence_its_reports() {
+        let (socket, sender) =
+            (Socket::bind(0, Data::Sealed).unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+        sender.set_broadcast(true).unwrap();
+        for _ in 0..2000 {
+            sender.send_to(&[0; 100], ("127.255.255.255", socket.port())).unwrap();
+        }
+        let to = mapped(SocketAddr::new(Ipv4Addr::LOCALHOST.into(), socket.port()));
+        assert!(socket.payload(&Path::to(to, 3)).unwrap() > 60_000);
+        assert!(SockRef::from(socket.outlet(0)).detach_filter().is_err());
     }
 
     #[test]

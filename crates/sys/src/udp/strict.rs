@@ -37,6 +37,7 @@ pub(super) fn mtu(socket: &UdpSocket, path: &Path) -> io::Result<usize> {
         true => setsockopt(socket, sockopt::Ipv4RecvErr, &on),
         false => setsockopt(socket, sockopt::Ipv6RecvErr, &on),
     };
+    super::discard_broadcasts(socket);
     keep_errors(true)?;
     _ = send_one(socket, &TOO_LARGE, 0, path);
     let is_refusal = |it: &libc::sock_extended_err| {
