@@ -111,7 +111,14 @@ pub fn maintain() -> io::Result<()> {
 /// Takes all that Neap has put on the host away, and so ends the holders too.
 pub fn lift() -> anyhow::Result<()> {
     // A daemon would put it all back. None can start while this port is taken.
-    let _port = UdpSocket::bind(("::", PORT))
-        .with_context(|| format!("stop the daemon first: cannot take its UDP port {PORT}"))?;
+    // A child that a daemon began just before its exit has a copy of the socket until it first runs.
+    let mut port = UdpSocket::bind(("::", PORT));
+    for _ in 0..20 {
+        port = port.or_else(|_| {
+            thread::sleep(std::time::Duration::from_millis(50));
+            UdpSocket::bind(("::", PORT))
+        });
+    }
+    let _port = port.with_context(|| format!("stop the daemon first: cannot take its UDP port {PORT}"))?;
     neap_host::lift()
 }
