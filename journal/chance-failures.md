@@ -153,6 +153,16 @@ These failed while the machine had a load of 60 to 200 on 32 cores.
 | `a_restart_holds_no_packet_for_over_300_ms…` | not traced again; see below | none |
 | `full_packets_cross…`, once in 92 runs, and `a_full_disk_harms_no_routing…`, once | The output was lost | none |
 
+Three more failed in a run that had only the tests in virtual time beside it, and for a minute a second copy of `network`:
+
+| test | cause | remedy |
+|---|---|---|
+| `both_kinds_of_peer_mix…` | [bug 1932](bugs/bug-1932-a-first-packet-waits-for-the-compiler.md) | mended in the daemon |
+| `the_network_stays_in_the_overlay…` | `neap lift` found the port taken just after the daemon's exit. From reading, a child that syncs a file still had its copy | `lift` waits a second for the port. A start has the same race |
+| `a_drain_that_fits_on_idle_tunnels…` | It failed during that minute, and was not traced. It then passed six times of six | none |
+
+The test of 300 ms failed too, and then twice in three beside the simulator's tests, with up to 514 ms. With idle cores it took 478 ms, and the release build of 0.5.0 took 448. The search of random networks now draws far more seeds before it is sure, so it had come to overlap that test. `./check` therefore starts `network` and `operate` only when the simulator has finished. That changes no test, and does not make a start faster on a busy host.
+
 ### The 300 ms of a restart
 At a round trip of 200 ms the limit is 500 ms. `perf` showed where the time goes on a busy machine:
 
