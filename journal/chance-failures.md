@@ -147,7 +147,7 @@ These failed while the machine had a load of 60 to 200 on 32 cores.
 
 | test | cause | remedy |
 |---|---|---|
-| XDP's share of a flow | [surges](kernel-relay-through-a-surge.md) | mended in the daemon |
+| XDP's share of a flow | [surges](kernel-relay-through-a-surge.md) | mended in the daemon, but it has failed once since |
 | `routes_go_to_the_chosen_table…` | A restart's routes are now hidden from other routing daemons until their node is heard, and the test counted them by protocol | it waits for that, and then asserts the same |
 | `ends_that_restart_together…` | Each start stood for 1.3 s after its first line, which we take for the routing lock | none |
 | `a_restart_holds_no_packet_for_over_300_ms…` | not traced again; see below | none |

@@ -16,3 +16,5 @@ Bulk is told by its share of all that a tunnel carries, so the kernel's records 
 **Result.** No run of 60 fell short under the same crowding. Three of those, and six of the earlier 80, lost packets instead. That loss comes only with starved daemons, and was not traced. `after_a_surge_only_what_may_be_bulk_goes_to_the_daemon` shows the rule without any timing.
 
 **Cost.** When a real pace begins, the queue has seen none of the kernel's flows in its last half second. That was already so for a tunnel that filled at once. TCP and QUIC still leave the kernel in a surge. Nothing was timed.
+
+**It can still fail.** In a later run of all tests it got 87%, beside only the other tests of `network`. About 0.65 s of the flow went through the daemon. That was not traced. The thread that checks the ways may have waited over 2 s for the routing lock, or a real pace may have begun.
