@@ -37,3 +37,5 @@ Of the seeds 0 to 40,000, one still fails, and is kept as a test that is expecte
 ## The cost
 
 Beside a dead gateway, a member now starts 3 s later. A hundred joins at once took 9.2 s as a rule and 15.6 s at worst, in one run on four cores of a machine with a load of 240. That says little, and the figure is yet to be measured on an idle machine.
+
+On an idle machine, a hundred joins at once beside a dead gateway took a median of 5.0 s and at worst 5.3 s, in a debug build. So the ignored test of that, which allows 5 s, fails.
